@@ -1,0 +1,47 @@
+package dev.payoutdb.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+
+/** Helpers for the generated Protobuf classes. */
+public final class Protos {
+    private Protos() {}
+
+    /** Parses bytes that this system wrote and checksummed, so that a failure is a defect. */
+    public static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("Cannot parse a message of %d bytes".formatted(bytes.size()), e);
+        }
+    }
+
+    public static <T> T parse(Parser<T> parser, byte[] bytes) {
+        return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    public static LogPoint createPoint(long epoch, long position) {
+        return LogPoint.newBuilder().setEpoch(epoch).setPosition(position).build();
+    }
+
+    /** Starts a reply that carries the shard and the request ID of {@code request}. */
+    public static Envelope.Builder createReply(Envelope request) {
+        return Envelope.newBuilder().setShard(request.getShard()).setRequestId(request.getRequestId());
+    }
+
+    public static long getLastPosition(LogChunk chunk) {
+        return chunk.getFirstPosition() + chunk.getRecordCount() - 1;
+    }
+
+    /** Returns the evidence of {@code chunk} alone. */
+    public static LogChunk stripBodies(LogChunk chunk) {
+        return chunk.getBodies().isEmpty()
+                ? chunk
+                : chunk.toBuilder().clearBodies().setBodiesMissing(true).build();
+    }
+}

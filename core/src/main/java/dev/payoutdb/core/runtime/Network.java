@@ -1,0 +1,29 @@
+package dev.payoutdb.core.runtime;
+
+import dev.payoutdb.core.proto.Envelope;
+
+/**
+ * Authenticated, unreliable messaging between named processes. All methods are called on the owner's event loop.
+ *
+ * <p>A peer name is a process name from the topology. A process with several event loops, such as a router, has one
+ * network for each, whose peer name is {@code process#index}. Such a peer is reachable only over connections that it
+ * opened.
+ */
+public interface Network {
+    /** The largest serialized envelope. */
+    int MAX_MESSAGE_BYTES = 32 << 20;
+
+    /** Queues {@code envelope} without blocking. It is dropped if the peer is unreachable or its queue is full. */
+    void send(String peer, Envelope envelope);
+
+    /** Keeps connections to {@code peer} open from now on, so that a later message waits for no handshake. */
+    void keepConnected(String peer);
+
+    void setReceiver(Receiver receiver);
+
+    /** Handles the messages that the sender's identity is authorized to send. */
+    @FunctionalInterface
+    interface Receiver {
+        void receive(String peer, Envelope envelope);
+    }
+}

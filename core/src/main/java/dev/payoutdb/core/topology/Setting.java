@@ -1,0 +1,49 @@
+package dev.payoutdb.core.topology;
+
+/** The numeric settings. The topology file overrides one by its name in lower case. */
+public enum Setting {
+    /** How long two witnesses must see no completed heartbeat before the standby stands for promotion. */
+    FAILURE_TIMEOUT_MS(1_400),
+    HEARTBEAT_INTERVAL_MS(100),
+    /** The extra silence that each further rank of follower waits for. */
+    CANDIDATE_BACKOFF_MS(1_000),
+    /** The least time between two group commits of a primary. */
+    GROUP_COMMIT_INTERVAL_MS(3),
+    /** The least time between two fetches of a follower that has caught up. */
+    FETCH_INTERVAL_MS(25),
+    /** The size at which a message of log chunks, snapshot rows or receipts is closed. */
+    PAGE_BYTES(1 << 20),
+    /** Uncommitted records at which a primary refuses writes. */
+    MAX_UNCOMMITTED_RECORDS(50_000),
+    /** Positions that witnesses keep below the position that each region has fsynced. */
+    WITNESS_RETENTION_POSITIONS(10_000),
+    /** Positions that nodes keep below the witnesses' trim position, for followers that lag. */
+    NODE_RETENTION_POSITIONS(500_000),
+    /** The journal size at which a witness refuses appends. */
+    WITNESS_CAPACITY_BYTES(16L << 30),
+    LOG_SEGMENT_BYTES(32 << 20),
+    /** How long changed rows stay in memory before they are written to the key-value store. */
+    STATE_WRITE_INTERVAL_MS(2_000),
+    /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
+    STATE_FLUSH_POSITIONS(200_000),
+    /** A gateway abandons a pull that it has not begun to write this long after it sent it. */
+    SEND_DEADLINE_MS(1_000),
+    /** How long a primary holds a pull for which it has no payouts. */
+    PULL_HOLD_MS(400),
+    /**
+     * The provider's contractual bound on a request's lifetime plus its receipt's delay, or 0 for none. With a bound,
+     * an empty lookup after it returns an uncertain payout to the outbox without an operator. It is off because a
+     * provider that breaks the bound is paid twice. Set it only from a contract. See journal/uncertain-payouts.md.
+     */
+    PROVIDER_REQUEST_BOUND_MS(0);
+
+    private final long defaultValue;
+
+    Setting(long defaultValue) {
+        this.defaultValue = defaultValue;
+    }
+
+    public long getDefaultValue() {
+        return defaultValue;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.payoutdb.core.topology;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The processes of a cluster and its settings, as the protocol sees them. Addresses belong to the transport. */
+public final class Topology {
+    private final String clusterId;
+    private final List<String> shardWitnessGroups;
+    private final boolean manualSignOff;
+    private final Map<Setting, Long> settings;
+    private final Map<String, ProcessSpec> processes = new LinkedHashMap<>();
+    private final List<List<ProcessSpec>> nodesByShard = new ArrayList<>();
+    private final ShardMap shardMap;
+
+    /**
+     * Creates a topology.
+     *
+     * @param shardWitnessGroups the initial witness group of each shard; its size is the shard count
+     * @param processes every process; the first node of a shard is its first primary
+     */
+    public Topology(
+            String clusterId,
+            List<String> shardWitnessGroups,
+            List<ProcessSpec> processes,
+            boolean manualSignOff,
+            Map<Setting, Long> settings) {
+        this.clusterId = clusterId;
+        this.shardWitnessGroups = List.copyOf(shardWitnessGroups);
+        this.manualSignOff = manualSignOff;
+        this.settings = Map.copyOf(settings);
+        this.shardMap = new ShardMap(shardWitnessGroups.size());
+        processes.forEach(process -> this.processes.put(process.name(), process));
+        for (int shard = 0; shard < shardWitnessGroups.size(); shard++) {
+            int nodeShard = shard;
+            nodesByShard.add(processes.stream()
+                    .filter(process -> process.shard() == nodeShard)
+                    .toList());
+        }
+    }
+
+    public String getClusterId() {
+        return clusterId;
+    }
+
+    public int getShardCount() {
+        return shardWitnessGroups.size();
+    }
+
+    public ShardMap getShardMap() {
+        return shardMap;
+    }
+
+    public boolean isManualSignOff() {
+        return manualSignOff;
+    }
+
+    public long getSetting(Setting setting) {
+        Long override = settings.get(setting);
+        return override == null ? setting.getDefaultValue() : override;
+    }
+
+    public Optional<ProcessSpec> findProcess(String name) {
+        return Optional.ofNullable(processes.get(name));
+    }
+
+    public ProcessSpec getProcess(String name) {
+        return findProcess(name)
+                .orElseThrow(() -> new IllegalArgumentException("The topology has no process with name=" + name));
+    }
+
+    public List<ProcessSpec> getProcesses(ProcessKind kind) {
+        return processes.values().stream()
+                .filter(process -> process.kind() == kind)
+                .toList();
+    }
+
+    public List<ProcessSpec> getNodes(int shard) {
+        return nodesByShard.get(shard);
+    }
+
+    public String getInitialWitnessGroup(int shard) {
+        return shardWitnessGroups.get(shard);
+    }
+
+    public List<ProcessSpec> getWitnesses(String witnessGroup) {
+        return getProcesses(ProcessKind.WITNESS).stream()
+                .filter(witness -> witness.witnessGroup().equals(witnessGroup))
+                .toList();
+    }
+}

@@ -1,0 +1,33 @@
+package dev.payoutdb.server.state;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a node's applied state. All methods are called on the node's event loop. */
+public interface StateView {
+    /** Returns the last applied record. It never decreases, except across a {@link StateListener#onReload}. */
+    LogPoint getApplied();
+
+    /**
+     * Returns false while payouts and accounts must not be shown: during a snapshot load, and from a record without
+     * its body or an epoch start until the reconciliation result is applied.
+     */
+    boolean isReadable();
+
+    /** Returns false while a forced failover has lost claims that are not rebuilt, or during a snapshot load. */
+    boolean areClaimsComplete();
+
+    TokenCheck checkToken(LogPoint token);
+
+    @Nullable
+    StoredPayout findPayout(String idempotencyKey);
+
+    @Nullable
+    StoredAccount findAccount(String accountId);
+
+    /** Returns the account that claimed {@code idempotencyKey}. */
+    @Nullable
+    String findClaim(String idempotencyKey);
+}

@@ -1,0 +1,50 @@
+package dev.payoutdb.storage.kv;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted, thread-safe byte store without a write-ahead log. Keys compare as unsigned bytes. After a crash it holds a
+ * prefix of the {@link #write} calls, which includes all before the last completed {@link #flush}. Failures and checksum
+ * mismatches throw.
+ */
+public interface KeyValueStore extends AutoCloseable {
+    byte @Nullable [] get(byte[] key);
+
+    /** Applies {@code mutations} atomically. Their keys are distinct. */
+    void write(List<Mutation> mutations);
+
+    /** Makes all earlier writes durable, blocking. */
+    void flush();
+
+    /** Returns up to {@code limit} rows of {@code [startKey, endKey)}, in order. */
+    List<Row> scan(byte[] startKey, byte[] endKey, int limit);
+
+    Snapshot createSnapshot();
+
+    /**
+     * Durably removes all rows, blocking. The caller has no open snapshot and no concurrent call.
+     *
+     * @param archive whether to keep the old files aside for an operator
+     */
+    void clear(boolean archive);
+
+    @Override
+    void close();
+
+    /** Puts {@code value}, or deletes {@code key} if it is null. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared, and copying would double the cost of a write.
+    record Mutation(byte[] key, byte @Nullable [] value) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // As for Mutation.
+    record Row(byte[] key, byte[] value) {}
+
+    /** The rows at one instant. */
+    interface Snapshot extends AutoCloseable {
+        /** Returns rows from {@code startKey} in order, up to the one that reaches {@code maxBytes}. */
+        List<Row> scan(byte[] startKey, int maxBytes);
+
+        @Override
+        void close();
+    }
+}

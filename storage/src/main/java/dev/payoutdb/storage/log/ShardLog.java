@@ -1,0 +1,62 @@
+package dev.payoutdb.storage.log;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
+import java.util.List;
+
+/** The chunks of one shard in {@code (base, end]}. Every position argument is a chunk boundary unless stated. */
+public interface ShardLog {
+    /** Returns the last trimmed record, or (0, 0). */
+    LogPoint getBase();
+
+    /** Returns the last record, or the base if the log is empty. */
+    LogPoint getEnd();
+
+    LogSummary getSummary();
+
+    /** Returns the epoch of the record at any {@code position} from the base to the end, both included. */
+    long getEpochAt(long position);
+
+    /** Returns whether the chunk that holds any retained {@code position} has {@code bodies_missing}. */
+    boolean areBodiesMissing(long position);
+
+    /** Appends {@code chunk}, which must start at the end position + 1 and must not lower the epoch. */
+    void append(LogChunk chunk);
+
+    /** Replaces the retained chunk of the same epoch and first position with {@code chunk}, which has its bodies. */
+    void restoreBodies(LogChunk chunk);
+
+    /**
+     * Reads the consecutive chunks that hold the positions {@code (afterPosition, endPosition]}, neither of which has to
+     * be a boundary. It stops after the chunk that reaches {@code maxBytes}. {@code afterPosition} must be at least the
+     * base.
+     */
+    List<LogChunk> read(long afterPosition, long endPosition, int maxBytes);
+
+    /** Removes the chunks after {@code position}, which must be at least the base and the committed position. */
+    void truncateAfter(long position);
+
+    /** Copies the chunks after {@code position} to a durable archive file, blocking. */
+    void archiveAfter(long position);
+
+    /**
+     * Removes the chunks that end at or before any {@code position}. Segments that no shard needs are deleted later.
+     */
+    void trimThrough(long position);
+
+    /** Removes all chunks, makes {@code base} the base and the end, and sets the committed position to 0. */
+    void reset(LogPoint base);
+
+    /** Returns the last value of {@link #markCommitted}, or 0. */
+    long getCommittedPosition();
+
+    /** Records that the chunks up to {@code position} are committed. It counts as a change even if it is equal. */
+    void markCommitted(long position);
+
+    /** Returns the last value of {@link #setMetadata}, or empty. Trimming and resetting keep it. */
+    ByteString getMetadata();
+
+    void setMetadata(ByteString metadata);
+}

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.payoutdb</groupId>
+    <artifactId>payoutdb</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>payoutdb-testbed</artifactId>
+  <description>Local cluster, fault proxy, simulated provider, load generator and history checker.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
