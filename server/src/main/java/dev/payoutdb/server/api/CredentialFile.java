@@ -1,0 +1,135 @@
+package dev.payoutdb.server.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The file of API credentials. It holds the hash of each bearer token, never the token, and only its owner may access
+ * it. A token has 256 random bits, so a fast hash is enough. Changes are atomic and durable.
+ */
+public final class CredentialFile {
+    private static final int FORMAT_VERSION = 1;
+    private static final int TOKEN_BYTES = 32;
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+    private final Path path;
+
+    public CredentialFile(Path path) {
+        this.path = path.toAbsolutePath();
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Adds a credential, creating the file if necessary, and returns its bearer token, which is stored nowhere. */
+    public String add(String name, Role role) throws IOException {
+        byte[] secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        String token = "pdb_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        Credential credential = new Credential(
+                name,
+                role,
+                Hashing.sha256().hashString(token, StandardCharsets.US_ASCII).toString(),
+                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+        update(credentials -> {
+            checkArgument(
+                    credentials.stream().noneMatch(existing -> existing.name().equals(name)),
+                    "%s already has a credential with name=%s. Revoke it, or choose another name.",
+                    path,
+                    name);
+            credentials.add(credential);
+        });
+        return token;
+    }
+
+    public void revoke(String name) throws IOException {
+        update(credentials -> checkArgument(
+                credentials.removeIf(credential -> credential.name().equals(name)),
+                "%s has no credential with name=%s",
+                path,
+                name));
+    }
+
+    /** Reads the credentials, and throws if the file is missing, malformed or accessible to other users. */
+    public List<Credential> read() throws IOException {
+        String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+        if (!permissions.endsWith("------")) {
+            throw new IOException("%s has permissions=%s. Run: chmod 600 %s".formatted(path, permissions, path));
+        }
+        try {
+            JsonNode root = JSON.readTree(Files.readAllBytes(path));
+            checkArgument(root.path("version").asInt() == FORMAT_VERSION, "version must be %s", FORMAT_VERSION);
+            List<Credential> credentials = new ArrayList<>();
+            for (JsonNode entry : root.required("credentials")) {
+                credentials.add(new Credential(
+                        entry.required("name").asText(),
+                        Role.parse(entry.required("role").asText()),
+                        entry.required("token_sha256").asText(),
+                        entry.required("created_at").asText()));
+            }
+            return credentials;
+        } catch (JacksonException | IllegalArgumentException e) {
+            throw new IOException("%s is not a valid credential file: %s".formatted(path, e.getMessage()), e);
+        }
+    }
+
+    /** Holds a file lock, so that a concurrent {@link #add} cannot undo a {@link #revoke}. */
+    private void update(Consumer<List<Credential>> change) throws IOException {
+        Path lockPath = path.resolveSibling(path.getFileName() + ".lock");
+        try (FileChannel lockFile =
+                FileChannel.open(lockPath, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), OWNER_ONLY)) {
+            lockFile.lock();
+            List<Credential> credentials = Files.exists(path) ? read() : new ArrayList<>();
+            change.accept(credentials);
+            write(credentials);
+        }
+    }
+
+    private void write(List<Credential> credentials) throws IOException {
+        ObjectNode root = JSON.createObjectNode().put("version", FORMAT_VERSION);
+        ArrayNode entries = root.putArray("credentials");
+        for (Credential credential : credentials) {
+            entries.addObject()
+                    .put("name", credential.name())
+                    .put("role", credential.role().getLabel())
+                    .put("token_sha256", credential.tokenSha256())
+                    .put("created_at", credential.createdAt());
+        }
+        Path directory = requireNonNull(path.getParent());
+        Path temporaryPath = Files.createTempFile(directory, "credentials", ".tmp", OWNER_ONLY);
+        Files.writeString(
+                temporaryPath, root.toPrettyString() + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+}

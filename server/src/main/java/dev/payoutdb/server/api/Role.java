@@ -1,0 +1,27 @@
+package dev.payoutdb.server.api;
+
+import java.util.Locale;
+
+/** What a credential may do. */
+public enum Role {
+    /** Submits payouts, and reads payouts and accounts. */
+    CLIENT,
+    /** Reads everything and changes nothing. */
+    AUDITOR,
+    /** Does everything. */
+    OPERATOR;
+
+    /** Returns the name in files, JSON and command lines. */
+    public String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public static Role parse(String label) {
+        for (Role role : values()) {
+            if (role.getLabel().equals(label)) {
+                return role;
+            }
+        }
+        throw new IllegalArgumentException("role must be client, auditor or operator, was " + label);
+    }
+}
