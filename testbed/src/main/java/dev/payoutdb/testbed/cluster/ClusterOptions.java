@@ -1,0 +1,156 @@
+package dev.payoutdb.testbed.cluster;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.topology.Setting;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of {@link LocalCluster#up}. On a directory that holds a cluster, an option that is not set keeps its
+ * stored value.
+ */
+public final class ClusterOptions {
+    final Path directory;
+    final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
+    final Map<String, String> providerSettings = new LinkedHashMap<>();
+    final Map<String, String> cpuLists = new LinkedHashMap<>();
+
+    @Nullable
+    Integer shardCount;
+
+    @Nullable
+    Integer basePort;
+
+    @Nullable
+    String providerUrl;
+
+    @Nullable
+    String providerToken;
+
+    @Nullable
+    Boolean manualSignOff;
+
+    @Nullable
+    WitnessLayout witnessLayout;
+
+    @Nullable
+    Integer shardsPerWitnessGroup;
+
+    @Nullable
+    Integer routerLoopCount;
+
+    @Nullable
+    Boolean latencyEnabled;
+
+    boolean detached;
+    Consumer<String> progressListener = _ -> {};
+
+    public ClusterOptions(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Default 2. Fixed when the cluster is created. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setShardCount(int shardCount) {
+        this.shardCount = shardCount;
+        return this;
+    }
+
+    /** The first of the cluster's consecutive ports. By default, a free range is reserved with {@link PortRange}. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setBasePort(int basePort) {
+        this.basePort = basePort;
+        return this;
+    }
+
+    /** Uses a provider that is already running, instead of starting the simulated one. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setProviderUrl(String providerUrl) {
+        this.providerUrl = providerUrl;
+        return this;
+    }
+
+    /** The bearer token that gateways present to the provider. Random by default. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setProviderToken(String providerToken) {
+        this.providerToken = providerToken;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public ClusterOptions setManualSignOff(boolean manualSignOff) {
+        this.manualSignOff = manualSignOff;
+        return this;
+    }
+
+    /** Default {@link WitnessLayout#THREE_SITES}. Fixed when the cluster is created. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setWitnessLayout(WitnessLayout witnessLayout) {
+        this.witnessLayout = witnessLayout;
+        return this;
+    }
+
+    /** Default 10. Fixed when the cluster is created. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setShardsPerWitnessGroup(int shardsPerWitnessGroup) {
+        this.shardsPerWitnessGroup = shardsPerWitnessGroup;
+        return this;
+    }
+
+    /** The number of event loops of each router. By default it grows with the shard count. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setRouterLoopCount(int routerLoopCount) {
+        this.routerLoopCount = routerLoopCount;
+        return this;
+    }
+
+    /** False removes the latency between sites. Faults still work. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setLatencyEnabled(boolean latencyEnabled) {
+        this.latencyEnabled = latencyEnabled;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public ClusterOptions putSetting(Setting setting, long value) {
+        settings.put(setting, value);
+        return this;
+    }
+
+    /** Sets a latency, limit or fault of the simulated provider, by its name in the provider's settings API. */
+    @CanIgnoreReturnValue
+    public ClusterOptions putProviderSetting(String name, String value) {
+        providerSettings.put(name, value);
+        return this;
+    }
+
+    /**
+     * Pins processes to CPUs with {@code taskset}.
+     *
+     * @param nameGlob matches process names, as in {@code node-*-0}; the last matching glob applies
+     * @param cpuList as in {@code 0-3,8}
+     */
+    @CanIgnoreReturnValue
+    public ClusterOptions putCpuList(String nameGlob, String cpuList) {
+        cpuLists.put(nameGlob, cpuList);
+        return this;
+    }
+
+    /** True lets the processes outlive this JVM. By default they are killed when it exits, however it exits. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setDetached(boolean detached) {
+        this.detached = detached;
+        return this;
+    }
+
+    /** Receives one line for each step of the start. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setProgressListener(Consumer<String> progressListener) {
+        this.progressListener = progressListener;
+        return this;
+    }
+}
