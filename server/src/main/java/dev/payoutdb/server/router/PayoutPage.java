@@ -1,0 +1,9 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.proto.StoredPayout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An account's payouts, newest first. {@code nextCursor} is the key that begins the next page, if there is one. */
+public record PayoutPage(
+        List<StoredPayout> payouts, @Nullable String nextCursor) {}

@@ -1,0 +1,41 @@
+package dev.payoutdb.server.router;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * A failed request.
+ *
+ * @param message may be shown to the client
+ * @param outcomeUnknown a write or an operator action may have been committed; otherwise it certainly was not
+ * @param retryAfterMs the jittered delay before a retry; positive for refusals, and 0 where a retry cannot help
+ * @param field the request field at fault, or empty
+ * @param ledgerId for {@link ErrorCode#TOKEN_LOST}, the ledger of the forced failover; otherwise empty
+ */
+public record RouterError(
+        ErrorCode code, String message, boolean outcomeUnknown, long retryAfterMs, String field, String ledgerId) {
+    private static final long MIN_RETRY_AFTER_MS = 1_000;
+    private static final long MAX_RETRY_AFTER_MS = 3_000;
+
+    static RouterError create(ErrorCode code, String message, String field) {
+        return new RouterError(code, message, false, 0, field, "");
+    }
+
+    static RouterError createRefusal(ErrorCode code, String message, boolean outcomeUnknown, RandomGenerator random) {
+        return new RouterError(
+                code, message, outcomeUnknown, random.nextLong(MIN_RETRY_AFTER_MS, MAX_RETRY_AFTER_MS), "", "");
+    }
+
+    static RouterError createTokenLost(int shard, long ledgerEpoch) {
+        String ledgerId = "s" + shard + "-e" + ledgerEpoch;
+        String message = "A forced failover discarded a record that this session has seen. See gap ledger " + ledgerId
+                + ", and continue without the token.";
+        return new RouterError(ErrorCode.TOKEN_LOST, message, false, 0, "", ledgerId);
+    }
+
+    static RouterError createInvalidToken(int shard) {
+        return create(
+                ErrorCode.INVALID_TOKEN,
+                "The session token names a record that shard " + shard + " never committed.",
+                "");
+    }
+}
