@@ -1,0 +1,1100 @@
+openapi: 3.1.0
+info:
+  title: payoutdb
+  version: '1'
+  description: |
+    The HTTP API of the routers. A `client` credential may call the operations tagged `payouts` and `accounts`, and
+    `getCredential`. An `auditor` may call every operation that changes nothing. An `operator` may call all.
+
+    Unknown body fields and unknown query parameters are refused. Times are RFC 3339 in UTC. Later versions may add
+    fields to replies.
+servers:
+  - url: /
+security:
+  - bearer: []
+tags:
+  - {name: payouts}
+  - {name: accounts}
+  - {name: ledgers}
+  - {name: operations}
+
+paths:
+  /v1/payouts:
+    post:
+      operationId: createPayout
+      tags: [payouts]
+      summary: Submit a payout
+      description: >-
+        The same request again returns the original payout. The same key with other content is a 409
+        `idempotency_conflict`. After an error whose `outcome` is `unknown`, send the same request again.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKeyHeader'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayoutRequest'}}}
+      responses:
+        '201':
+          description: Committed.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        '200':
+          description: A replay, with `replayed` set to true.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: listPayouts
+      tags: [operations]
+      summary: List payouts across shards
+      description: >-
+        By shard, and in log order within a shard, in a ledger or not. To export in parallel, list each `shard` by
+        itself.
+      parameters:
+        - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/ShardFilter'
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayoutPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-batches:
+    post:
+      operationId: createPayoutBatch
+      tags: [payouts]
+      summary: Submit up to 10,000 payouts
+      description: >-
+        Not atomic. Each payout is handled as if it were sent by itself, in order.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayoutBatch'}}}
+      responses:
+        '200':
+          description: One result for each payout, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payouts/{idempotency_key}:
+    get:
+      operationId: getPayout
+      tags: [payouts]
+      summary: Read a payout
+      description: >-
+        A 404 is an answer, and obeys the token and the staleness budget like any other.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/AccountHint'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The payout.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-lookups:
+    post:
+      operationId: lookUpPayouts
+      tags: [payouts]
+      summary: Read up to 10,000 payouts
+      description: >-
+        A key without a payout gives the error `not_found`.
+      parameters:
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayoutLookup'}}}
+      responses:
+        '200':
+          description: One result for each key, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/accounts/{account_id}:
+    get:
+      operationId: getAccount
+      tags: [accounts]
+      summary: Read an account's totals
+      description: >-
+        An account exists from its first payout.
+      parameters:
+        - $ref: '#/components/parameters/AccountId'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The account.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Account'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/accounts/{account_id}/payouts:
+    get:
+      operationId: listAccountPayouts
+      tags: [accounts]
+      summary: List an account's payouts, newest first
+      parameters:
+        - $ref: '#/components/parameters/AccountId'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayoutPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payouts/{idempotency_key}/resolve:
+    post:
+      operationId: resolvePayout
+      tags: [operations]
+      summary: Close an uncertain or unresolved payout
+      description: >-
+        To pay a cancelled payout, submit a new key that names it in `replaces`.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ResolveRequest'}}}
+      responses:
+        '200':
+          description: The closed payout.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-resolutions:
+    post:
+      operationId: resolvePayouts
+      tags: [operations]
+      summary: Close up to 10,000 payouts
+      description: >-
+        Not atomic.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/BulkResolveRequest'}}}
+      responses:
+        '200':
+          description: One result for each resolution, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards:
+    get:
+      operationId: listShards
+      tags: [operations]
+      summary: List the shards and their nodes
+      description: >-
+        As this router last heard from the nodes. It answers also while shards are unavailable.
+      parameters:
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/ShardPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}:
+    get:
+      operationId: getShard
+      tags: [operations]
+      summary: Read one shard
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The shard.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Shard'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/failover:
+    post:
+      operationId: failOverShard
+      tags: [operations]
+      summary: Promote a follower without the primary
+      description: >-
+        What the follower has not received becomes a gap ledger. The reply waits up to 30 s for the new epoch.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/FailoverRequest'}}}
+      responses:
+        '200':
+          description: The new epoch has a primary.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Promotion'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/switchover:
+    post:
+      operationId: switchOverShard
+      tags: [operations]
+      summary: Move the primary role without a gap
+      description: >-
+        The reply waits up to 30 s for the new epoch.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SwitchoverRequest'}}}
+      responses:
+        '200':
+          description: The new epoch has a primary.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Promotion'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/outbox/pause:
+    post:
+      operationId: pauseOutbox
+      tags: [operations]
+      summary: Stop sending payouts to the bank
+      description: >-
+        The shard still accepts payouts. Batches that are already committed are still sent.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: Committed.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/OutboxState'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/outbox/resume:
+    post:
+      operationId: resumeOutbox
+      tags: [operations]
+      summary: Undo a pause
+      description: >-
+        A ledger that is not signed off still holds the outbox.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: Committed.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/OutboxState'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers:
+    get:
+      operationId: listGapLedgers
+      tags: [ledgers]
+      summary: List the gap ledgers
+      description: >-
+        One for each promotion, also with an empty gap. By shard, and then by epoch.
+      parameters:
+        - $ref: '#/components/parameters/ShardFilter'
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedgerPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}:
+    get:
+      operationId: getGapLedger
+      tags: [ledgers]
+      summary: Read one gap ledger
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The ledger.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/entries:
+    get:
+      operationId: listGapLedgerEntries
+      tags: [ledgers]
+      summary: List a ledger's payouts in log order
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/StatusFilter'
+        - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayoutPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/sign-off:
+    post:
+      operationId: signOffGapLedger
+      tags: [ledgers]
+      summary: Sign off a ledger
+      description: >-
+        Idempotent. The outbox resumes when all of the shard's ledgers are signed off. Unresolved entries do not block
+        it. With `sign_off_blockers`, the reply is 409 `precondition_failed`.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: The ledger.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/settle-contradictions:
+    post:
+      operationId: settleContradictions
+      tags: [ledgers]
+      summary: Accept a ledger's present contradictions
+      description: >-
+        They no longer block sign-off.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: The ledger.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/confirm-fence:
+    post:
+      operationId: confirmFence
+      tags: [ledgers]
+      summary: Confirm the fence of a forced failover
+      description: >-
+        States that the old gateways are stopped or their bank credentials revoked, and that the bank holds no
+        unprocessed request of theirs. A false statement can cause a double payment.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: The ledger.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/sites:
+    get:
+      operationId: listSites
+      tags: [operations]
+      summary: List the sites
+      description: >-
+        Needs a coordinator quorum.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: Every site.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/SitePage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/sites/{site}/declare-lost:
+    post:
+      operationId: declareSiteLost
+      tags: [operations]
+      summary: Declare a site lost
+      description: >-
+        Witnesses then stop retaining evidence for the site's nodes, and may start without the site.
+      parameters:
+        - $ref: '#/components/parameters/Site'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: The site.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Site'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/sites/{site}/declare-restored:
+    post:
+      operationId: declareSiteRestored
+      tags: [operations]
+      summary: Withdraw the declaration that a site is lost
+      parameters:
+        - $ref: '#/components/parameters/Site'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: The site.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Site'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/operator-actions:
+    get:
+      operationId: listOperatorActions
+      tags: [operations]
+      summary: List the recorded operator actions
+      description: >-
+        By shard, and in log order within a shard. A failover or switchover is recorded in its ledger's `requested_by`,
+        and a lost site in its `declared_by`.
+      parameters:
+        - $ref: '#/components/parameters/ShardFilter'
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/OperatorActionPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/router-statistics:
+    get:
+      operationId: getRouterStatistics
+      tags: [operations]
+      summary: Read this router's read routing counters
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: Counts since the router started.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/RouterStatistics'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/credential:
+    get:
+      operationId: getCredential
+      tags: [operations]
+      summary: Read the caller's name and role
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The credential.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Credential'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+
+  headers:
+    SessionToken:
+      description: The request's token, merged with the version of everything that this reply shows.
+      required: true
+      schema: {type: string}
+    ServedBy:
+      description: The node that answered a read. Several nodes are separated by commas.
+      schema: {type: string}
+
+  responses:
+    Problem:
+      description: An error. A 503 has `Retry-After`.
+      headers:
+        Session-Token: {$ref: '#/components/headers/SessionToken'}
+        Served-By: {$ref: '#/components/headers/ServedBy'}
+        Retry-After: {description: Seconds., schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
+
+  parameters:
+    SessionToken:
+      name: Session-Token
+      in: header
+      description: The header of the session's last reply. The answer is at least as new as all that the token covers.
+      schema: {type: string}
+    MaxStaleness:
+      name: max_staleness_ms
+      in: query
+      description: >-
+        The answer reflects everything committed this long before the request arrived. Without it, the budget is 0 on
+        any shard that the token does not cover. Operator lists are always read from the primaries, with no staleness.
+      schema: {type: integer, format: int64, minimum: 0}
+    IdempotencyKeyHeader:
+      name: Idempotency-Key
+      in: header
+      description: Instead of `idempotency_key` in the body, in UTF-8. If both are given they must be equal.
+      schema: {$ref: '#/components/schemas/IdempotencyKey'}
+    IdempotencyKey:
+      {name: idempotency_key, in: path, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
+    AccountId: {name: account_id, in: path, required: true, schema: {$ref: '#/components/schemas/AccountId'}}
+    AccountHint:
+      name: account_id
+      in: query
+      description: The payout's account, which saves the key lookup. With another account the answer is 404.
+      schema: {$ref: '#/components/schemas/AccountId'}
+    Shard: {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+    Site: {name: site, in: path, required: true, schema: {type: string}}
+    LedgerId: {name: id, in: path, required: true, schema: {type: string}, example: s7-e3}
+    ShardFilter: {name: shard, in: query, schema: {type: integer, minimum: 0}}
+    StateFilter: {name: state, in: query, schema: {$ref: '#/components/schemas/PayoutState'}}
+    StatusFilter: {name: status, in: query, schema: {$ref: '#/components/schemas/GapStatus'}}
+    AllowPartial:
+      name: allow_partial
+      in: query
+      description: >-
+        Skip shards that do not answer within 2 s, and name them in the page's `unavailable_shards`. Without it, such a
+        shard fails the request with 503 `shard_unavailable`.
+      schema: {type: boolean, default: false}
+    Cursor:
+      name: cursor
+      in: query
+      description: The preceding page's `next_cursor`. It is valid on every router, and after a failover.
+      schema: {type: string}
+    Limit:
+      name: limit
+      in: query
+      description: The largest page size. A page may be shorter, even empty. Only a null `next_cursor` ends a list.
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+
+  schemas:
+    IdempotencyKey: {type: string, minLength: 1, maxLength: 255, description: Global and permanent. Case-sensitive.}
+    AccountId: {type: string, minLength: 1, maxLength: 64}
+    AmountMinor: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Currency: {type: string, pattern: '^[A-Z]{3}$', description: An ISO 4217 code.}
+    Position: {type: integer, format: int64, minimum: 0}
+    Count: {type: integer, format: int64, minimum: 0}
+    OptionalCount: {type: [integer, 'null'], format: int64, minimum: 0, description: Null if unknown.}
+    Time: {type: string, format: date-time}
+    OptionalTime: {type: [string, 'null'], format: date-time}
+    ReasonText: {type: string, minLength: 1, maxLength: 1000, description: Recorded with the credential's name.}
+    NextCursor: {type: [string, 'null']}
+    UnavailableShards:
+      description: The shards that this page skipped. Present with `allow_partial=true`.
+      type: array
+      items: {type: integer}
+    PayoutState:
+      description: >-
+        `pending`: no send is known. `uncertain`: it may have reached the bank, and is never sent again on a guess.
+        `cancelled`: closed by an operator. `paid` and `declined` never turn back.
+      type: string
+      enum: [pending, uncertain, paid, declined, cancelled]
+    GapStatus:
+      description: >-
+        `recovered`: the original request was found. `reconstructed`: it was rebuilt from the bank's receipt.
+        `unresolved`: only its key, account and amount are known.
+      type: string
+      enum: [recovered, reconstructed, unresolved]
+    FinalState: {type: string, enum: [paid, declined, cancelled]}
+    Attribution:
+      type: object
+      required: [actor, reason]
+      properties:
+        actor: {type: string, description: The credential's name.}
+        reason: {type: string}
+    OptionalAttribution:
+      oneOf: [{$ref: '#/components/schemas/Attribution'}, {type: 'null'}]
+
+    Destination:
+      type: object
+      additionalProperties: false
+      required: [routing_number, account_number, holder_name]
+      properties:
+        routing_number: {type: string}
+        account_number: {type: string, description: 'Masked in replies, as in `****6789`.'}
+        holder_name: {type: string}
+    PayoutRequest:
+      description: Two requests are the same when all fields are equal. Null is the same as absent.
+      type: object
+      additionalProperties: false
+      required: [account_id, amount_minor, currency, destination]
+      properties:
+        idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
+        account_id: {$ref: '#/components/schemas/AccountId'}
+        amount_minor: {$ref: '#/components/schemas/AmountMinor'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        destination: {$ref: '#/components/schemas/Destination'}
+        reference: {type: [string, 'null']}
+        metadata: {type: [object, 'null'], additionalProperties: {type: string}}
+        replaces:
+          type: [string, 'null']
+          description: The key of a cancelled payout of the same account, which can be replaced once.
+    PayoutBatch:
+      type: object
+      additionalProperties: false
+      required: [payouts]
+      properties:
+        payouts: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/PayoutRequest'}}
+    PayoutLookup:
+      type: object
+      additionalProperties: false
+      required: [idempotency_keys]
+      properties:
+        idempotency_keys: {type: array, maxItems: 10000, items: {$ref: '#/components/schemas/IdempotencyKey'}}
+    Payout:
+      type: object
+      required: [idempotency_key, account_id, amount_minor, currency, destination, state, version, receipt_id,
+                 created_at, updated_at, commit, location, gap]
+      properties:
+        idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
+        account_id: {$ref: '#/components/schemas/AccountId'}
+        amount_minor: {$ref: '#/components/schemas/AmountMinor'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        destination:
+          description: Null while the payout is unresolved.
+          oneOf: [{$ref: '#/components/schemas/Destination'}, {type: 'null'}]
+        reference: {type: string}
+        metadata: {type: object, additionalProperties: {type: string}}
+        replaces: {type: string}
+        replaced_by: {type: string}
+        state: {$ref: '#/components/schemas/PayoutState'}
+        version: {$ref: '#/components/schemas/Position'}
+        receipt_id: {type: [string, 'null']}
+        created_at: {$ref: '#/components/schemas/Time'}
+        updated_at: {$ref: '#/components/schemas/Time'}
+        commit:
+          description: The original commit, also for a payout in a gap ledger.
+          type: object
+          required: [shard, epoch, position]
+          properties:
+            shard: {type: integer}
+            epoch: {$ref: '#/components/schemas/Position'}
+            position: {$ref: '#/components/schemas/Position'}
+        location: {type: string, enum: [primary, gap_ledger]}
+        gap:
+          type: [object, 'null']
+          required: [ledger_ids, status, sources]
+          properties:
+            ledger_ids: {type: array, items: {type: string}}
+            status: {$ref: '#/components/schemas/GapStatus'}
+            sources:
+              description: Where the request was found. A process name, `provider` or `client`. Empty if unresolved.
+              type: array
+              items: {type: string}
+        resolution:
+          description: Present if an operator closed the payout.
+          type: object
+          required: [actor, reason, bank_confirmation]
+          properties:
+            actor: {type: string}
+            reason: {type: string}
+            bank_confirmation: {type: string}
+        late_receipt:
+          description: Present if a receipt arrived after an operator had closed the payout with another result.
+          type: boolean
+        replayed: {type: boolean, description: In the reply to a submission only.}
+    Results:
+      type: object
+      required: [results]
+      properties:
+        results:
+          type: array
+          items:
+            description: Has exactly one of `payout` and `error`.
+            type: object
+            minProperties: 1
+            maxProperties: 1
+            properties:
+              payout: {$ref: '#/components/schemas/Payout'}
+              error: {$ref: '#/components/schemas/Problem'}
+    PayoutPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Payout'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
+
+    Total:
+      type: object
+      required: [currency, state, count, amount_minor, amount]
+      properties:
+        status: {$ref: '#/components/schemas/GapStatus', description: In ledgers only.}
+        state: {$ref: '#/components/schemas/PayoutState'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        count: {$ref: '#/components/schemas/Count'}
+        amount_minor: {type: integer, minimum: 0, description: Exact. A sum can exceed 64 bits.}
+        amount: {type: string, description: The same sum in major units., examples: ['2150.75']}
+    Account:
+      type: object
+      required: [account_id, shard, payout_count, totals]
+      properties:
+        account_id: {$ref: '#/components/schemas/AccountId'}
+        shard: {type: integer}
+        payout_count: {$ref: '#/components/schemas/Count'}
+        totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
+
+    Reason:
+      type: object
+      additionalProperties: false
+      required: [reason]
+      properties:
+        reason: {$ref: '#/components/schemas/ReasonText'}
+    BankConfirmation:
+      description: The bank's statement of what became of the payout, such as a case number.
+      type: string
+      minLength: 1
+      maxLength: 1000
+    ResolveRequest:
+      type: object
+      additionalProperties: false
+      required: [state, expected_version, bank_confirmation, reason]
+      properties:
+        account_id: {$ref: '#/components/schemas/AccountId', description: Saves the key lookup.}
+        state: {$ref: '#/components/schemas/FinalState'}
+        expected_version: {$ref: '#/components/schemas/Position'}
+        bank_confirmation: {$ref: '#/components/schemas/BankConfirmation'}
+        reason: {$ref: '#/components/schemas/ReasonText'}
+    BulkResolveRequest:
+      type: object
+      additionalProperties: false
+      required: [resolutions, reason]
+      properties:
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        resolutions:
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items:
+            type: object
+            additionalProperties: false
+            required: [idempotency_key, state, expected_version, bank_confirmation]
+            properties:
+              idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
+              account_id: {$ref: '#/components/schemas/AccountId', description: Saves the key lookup.}
+              state: {$ref: '#/components/schemas/FinalState'}
+              expected_version: {$ref: '#/components/schemas/Position'}
+              bank_confirmation: {$ref: '#/components/schemas/BankConfirmation'}
+
+    Shard:
+      description: The counts come from the primary, and are null while the shard is unavailable.
+      type: object
+      required: [shard, epoch, state, primary, standby, payouts_at_risk, payout_count, pending_count, uncertain_count,
+                 unresolved_count, late_receipt_count, outbox_paused, nodes, witnesses, gateways]
+      properties:
+        shard: {type: integer}
+        epoch: {$ref: '#/components/schemas/Position'}
+        state: {type: string, enum: [serving, reconciling, awaiting_sign_off, unavailable]}
+        primary: {type: [string, 'null']}
+        standby: {type: [string, 'null']}
+        payouts_at_risk:
+          $ref: '#/components/schemas/OptionalCount'
+          description: The size of the gap ledger if the primary died now.
+        payout_count: {$ref: '#/components/schemas/OptionalCount'}
+        pending_count: {$ref: '#/components/schemas/OptionalCount'}
+        uncertain_count: {$ref: '#/components/schemas/OptionalCount'}
+        unresolved_count: {$ref: '#/components/schemas/OptionalCount'}
+        late_receipt_count: {$ref: '#/components/schemas/OptionalCount'}
+        outbox_paused: {type: [boolean, 'null']}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, candidate, site, epoch, applied_position, payout_count, staleness_ms]
+            properties:
+              name: {type: string}
+              role: {type: string, enum: [primary, standby, replica, fenced, unreachable]}
+              candidate: {type: boolean, description: The node stands for promotion. Its role is `standby` meanwhile.}
+              site: {type: string}
+              epoch: {$ref: '#/components/schemas/OptionalCount'}
+              applied_position: {$ref: '#/components/schemas/OptionalCount'}
+              payout_count: {$ref: '#/components/schemas/OptionalCount'}
+              staleness_ms: {$ref: '#/components/schemas/OptionalCount'}
+        witnesses:
+          description: As the primary sees them. Empty while the shard is unavailable.
+          type: array
+          items:
+            type: object
+            required: [name, site, reachable, readmitted, matched_position, used_capacity_percent]
+            properties:
+              name: {type: string}
+              site: {type: [string, 'null']}
+              reachable: {type: boolean}
+              readmitted: {type: boolean}
+              matched_position: {$ref: '#/components/schemas/Position'}
+              used_capacity_percent: {type: integer}
+        gateways:
+          description: As the primary sees them. Empty while the shard is unavailable.
+          type: array
+          items:
+            type: object
+            required: [name, site, reachable]
+            properties:
+              name: {type: string}
+              site: {type: [string, 'null']}
+              reachable: {type: boolean}
+    ShardPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+    SwitchoverRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_epoch, reason]
+      properties:
+        expected_epoch: {$ref: '#/components/schemas/Position'}
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        target: {type: string, description: The node to promote. By default the standby.}
+    FailoverRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_epoch, reason]
+      properties:
+        expected_epoch: {$ref: '#/components/schemas/Position'}
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        target:
+          description: The node to promote. By default the standby, or else the reachable follower that is furthest ahead.
+          type: string
+        force:
+          description: Fail over without a witness quorum. The ledger is incomplete, and acknowledged payouts may be lost.
+          type: boolean
+          default: false
+        statement:
+          description: Required with `force`. The operator's statement that the missing sites are dead. It is recorded.
+          type: string
+          minLength: 1
+          maxLength: 1000
+        witness_group: {type: string, description: 'With `force`, the witness group to install.'}
+    Promotion:
+      type: object
+      required: [shard, old_epoch, epoch, primary, ledger_id]
+      properties:
+        shard: {type: integer}
+        old_epoch: {$ref: '#/components/schemas/Position'}
+        epoch: {$ref: '#/components/schemas/Position'}
+        primary: {type: string}
+        ledger_id: {type: string}
+    OutboxState:
+      type: object
+      required: [shard, outbox_paused]
+      properties:
+        shard: {type: integer}
+        outbox_paused: {type: boolean}
+
+    GapLedger:
+      type: object
+      required: [id, incident_id, shard, old_epoch, new_epoch, old_primary, new_primary, cause, requested_by,
+                 replay_position, end_position, complete, unknown_range, signed_off, signed_off_by, sign_off_blockers,
+                 promoted_at, reconciled_at, signed_off_at, timeline, counts, totals, signed_off_totals,
+                 contradictions, contradiction_count, settled_contradiction_count, comparison, sources, forced]
+      properties:
+        id: {type: string, examples: [s7-e3]}
+        incident_id:
+          description: >-
+            Shared by the ledgers of one event: promotions of different shards, of the same kind, each within 10 s of
+            the last. It is derived from the earliest of them, so it can change until all those shards are available.
+          type: string
+        shard: {type: integer}
+        old_epoch: {$ref: '#/components/schemas/Position'}
+        new_epoch: {$ref: '#/components/schemas/Position'}
+        old_primary: {type: [string, 'null']}
+        new_primary: {type: string}
+        cause:
+          type: string
+          enum: [new_cluster, restart, switchover, automatic_failover, operator_failover, forced_failover]
+        requested_by: {$ref: '#/components/schemas/OptionalAttribution'}
+        replay_position: {$ref: '#/components/schemas/Position', description: The gap starts after this position.}
+        end_position: {$ref: '#/components/schemas/Position'}
+        complete: {type: boolean, description: False after a forced failover.}
+        unknown_range:
+          description: The old primary may have committed any number of records after this position. Null if complete.
+          type: [object, 'null']
+          required: [after_position]
+          properties:
+            after_position: {$ref: '#/components/schemas/Position'}
+        signed_off: {type: boolean}
+        signed_off_by: {$ref: '#/components/schemas/OptionalAttribution', description: Null if automatic.}
+        sign_off_blockers: {type: array, items: {type: string}}
+        promoted_at: {$ref: '#/components/schemas/OptionalTime'}
+        reconciled_at: {$ref: '#/components/schemas/OptionalTime'}
+        signed_off_at: {$ref: '#/components/schemas/OptionalTime'}
+        timeline:
+          description: The steps before `promoted_at`, on the new primary's clock.
+          type: object
+          required: [last_heartbeat_at, detected_at, epoch_taken_at, sealed_at, gap_copied_at]
+          properties:
+            last_heartbeat_at: {$ref: '#/components/schemas/OptionalTime'}
+            detected_at: {$ref: '#/components/schemas/OptionalTime'}
+            epoch_taken_at: {$ref: '#/components/schemas/OptionalTime'}
+            sealed_at: {$ref: '#/components/schemas/OptionalTime'}
+            gap_copied_at: {$ref: '#/components/schemas/OptionalTime'}
+        counts:
+          type: object
+          required: [recovered, reconstructed, unresolved]
+          properties:
+            recovered: {$ref: '#/components/schemas/Count'}
+            reconstructed: {$ref: '#/components/schemas/Count'}
+            unresolved: {$ref: '#/components/schemas/Count'}
+        totals: {type: array, items: {$ref: '#/components/schemas/Total'}, description: Live.}
+        signed_off_totals:
+          description: Frozen at sign-off.
+          type: [array, 'null']
+          items: {$ref: '#/components/schemas/Total'}
+        contradictions:
+          description: The first 100.
+          type: array
+          items:
+            type: object
+            required: [idempotency_key, source, explanation]
+            properties:
+              idempotency_key: {type: string}
+              source: {type: string}
+              explanation: {type: string}
+        contradiction_count: {$ref: '#/components/schemas/Count'}
+        settled_contradiction_count: {$ref: '#/components/schemas/Count'}
+        comparison:
+          description: The background comparison with the provider's whole receipt log, once it has completed.
+          type: [object, 'null']
+          required: [receipt_count, mismatch_count, completed_at]
+          properties:
+            receipt_count: {$ref: '#/components/schemas/Count'}
+            mismatch_count: {$ref: '#/components/schemas/Count'}
+            completed_at: {$ref: '#/components/schemas/OptionalTime'}
+        sources:
+          type: object
+          required: [checked, unreachable]
+          properties:
+            checked: {type: array, items: {type: string}}
+            unreachable: {type: array, items: {type: string}}
+        forced:
+          description: The extra steps of a forced failover.
+          type: [object, 'null']
+          required: [fence_confirmed_by, receipts_read, claims_rebuilt]
+          properties:
+            fence_confirmed_by: {$ref: '#/components/schemas/OptionalAttribution'}
+            receipts_read: {type: boolean}
+            claims_rebuilt: {type: boolean}
+    GapLedgerPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/GapLedger'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
+
+    Site:
+      type: object
+      required: [site, lost, declared_by]
+      properties:
+        site: {type: string}
+        lost: {type: boolean}
+        declared_by: {$ref: '#/components/schemas/OptionalAttribution'}
+    SitePage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Site'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+    OperatorAction:
+      type: object
+      required: [shard, position, recorded_at, action, actor, reason]
+      properties:
+        shard: {type: integer}
+        position: {$ref: '#/components/schemas/Position'}
+        recorded_at: {$ref: '#/components/schemas/Time'}
+        action:
+          type: string
+          enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence]
+        actor: {type: string}
+        reason: {type: string}
+        ledger_id: {type: string}
+        idempotency_key: {type: string}
+        state: {$ref: '#/components/schemas/FinalState'}
+        bank_confirmation: {type: string}
+    OperatorActionPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/OperatorAction'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
+    RouterStatistics:
+      type: object
+      required: [router, site, reads_answered, reads_refused]
+      properties:
+        router: {type: string}
+        site: {type: string}
+        reads_answered:
+          description: By the source of the answer.
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/Count'}
+        reads_refused:
+          description: By error code.
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/Count'}
+    Credential:
+      type: object
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [client, auditor, operator]}
+
+    Problem:
+      description: RFC 9457 problem details. Branch on `code`.
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [invalid_request, invalid_token, unauthenticated, forbidden, not_found, method_not_allowed,
+                 request_timeout, idempotency_conflict, token_lost, version_conflict, precondition_failed,
+                 request_too_large, headers_too_large, internal_error, staleness_budget_exceeded, token_not_reached,
+                 overloaded, shard_unavailable]
+        detail: {type: string}
+        outcome: {type: string, enum: [not_committed, unknown], description: Present if a write failed.}
+        field: {type: string, description: The field that is invalid or in conflict.}
+        ledger_id: {type: string, description: 'With `token_lost`, the ledger of the forced failover.'}
+        unavailable_shards: {type: array, items: {type: integer}}
