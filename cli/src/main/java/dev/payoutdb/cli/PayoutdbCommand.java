@@ -1,0 +1,86 @@
+package dev.payoutdb.cli;
+
+import com.google.common.base.Throwables;
+import dev.payoutdb.server.config.ConfigurationException;
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The root of the command line. */
+@Command(
+        name = "payoutdb",
+        description = "A sharded payout database with asynchronous replication and an exact gap ledger.",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        versionProvider = PayoutdbCommand.VersionProvider.class,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class PayoutdbCommand {
+    private PayoutdbCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Returns the command line. It exits with 0 on success, 1 on a failure and 2 on a usage error. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new PayoutdbCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((error, _) -> reportUsageError(error))
+                .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command.getErr()));
+    }
+
+    private static int reportUsageError(ParameterException error) {
+        CommandLine command = error.getCommandLine();
+        PrintWriter errorOutput = command.getErr();
+        if (error.getMessage() != null && error.getMessage().startsWith("Missing required subcommand")) {
+            command.usage(errorOutput);
+            return ExitCode.USAGE;
+        }
+        errorOutput.println("error: " + error.getMessage());
+        UnmatchedArgumentException.printSuggestions(error, errorOutput);
+        errorOutput.printf(
+                "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception error, PrintWriter errorOutput) {
+        errorOutput.println("error: " + describeFailure(error));
+        if (System.getenv("PAYOUTDB_DEBUG") != null) {
+            error.printStackTrace(errorOutput);
+        }
+        errorOutput.flush();
+        return ExitCode.SOFTWARE;
+    }
+
+    private static String describeFailure(Exception error) {
+        if (error instanceof CommandException || error instanceof ConfigurationException) {
+            return String.valueOf(error.getMessage());
+        }
+        // The message of a FileSystemException is only a path. Its class says what is wrong.
+        String message = error.getMessage() == null || error instanceof FileSystemException
+                ? error.toString()
+                : error.getMessage();
+        Throwable cause = Throwables.getRootCause(error);
+        return error.getCause() == null || message.contains(cause.toString()) ? message : message + " (" + cause + ")";
+    }
+
+    /** Reads the version from the jar's manifest. */
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = PayoutdbCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"payoutdb " + Objects.requireNonNullElse(version, "(unpackaged)")};
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.payoutdb.server.config;
+
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The JSON file that describes a cluster. It holds no secrets. {@link #read} and {@link #write} validate it.
+ *
+ * @param shardWitnessGroups the initial witness group of each shard; its size is the shard count
+ * @param settings overrides, by the lower-case name of a {@link Setting}
+ * @param secretsDirectory holds one directory for each process; a relative path starts at the file's directory
+ * @param processes every process; the first node of a shard is its first primary
+ */
+public record TopologyFile(
+        String clusterId,
+        SignOffPolicy signOff,
+        List<String> shardWitnessGroups,
+        Map<String, Long> settings,
+        ProviderConfig provider,
+        String secretsDirectory,
+        List<ProcessConfig> processes) {
+
+    public TopologyFile {
+        signOff = Objects.requireNonNullElse(signOff, SignOffPolicy.AUTO);
+        settings = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(settings, Map.of())));
+        secretsDirectory = Objects.requireNonNullElse(secretsDirectory, "secrets");
+    }
+
+    /** Reads {@code path}, and throws a {@link ConfigurationException} that names the field if it is invalid. */
+    public static TopologyFile read(Path path) {
+        try {
+            TopologyFile file = TopologyJson.parse(Files.readAllBytes(path));
+            TopologyValidator.validate(file);
+            return file;
+        } catch (NoSuchFileException e) {
+            throw new ConfigurationException("The topology file %s does not exist".formatted(path), e);
+        } catch (IOException e) {
+            throw new ConfigurationException("Cannot read the topology file %s: %s".formatted(path, e), e);
+        } catch (ConfigurationException e) {
+            throw new ConfigurationException("Invalid topology file %s: %s".formatted(path, e.getMessage()), e);
+        }
+    }
+
+    /** Replaces {@code path} atomically, so that a running process never reloads a partial file. */
+    public void write(Path path) {
+        TopologyValidator.validate(this);
+        Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
+        try {
+            Files.write(temporaryPath, TopologyJson.serialize(this));
+            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write the topology file " + path, e);
+        }
+    }
+
+    public Topology toTopology() {
+        Map<Setting, Long> overrides = new EnumMap<>(Setting.class);
+        settings.forEach((name, value) -> overrides.put(Setting.valueOf(name.toUpperCase(Locale.ROOT)), value));
+        return new Topology(
+                clusterId,
+                shardWitnessGroups,
+                processes.stream().map(ProcessConfig::toSpec).toList(),
+                signOff == SignOffPolicy.MANUAL,
+                overrides);
+    }
+
+    public Optional<ProcessConfig> findProcess(String name) {
+        return processes.stream().filter(process -> process.name().equals(name)).findFirst();
+    }
+
+    public ProcessConfig getProcess(String name) {
+        return findProcess(name)
+                .orElseThrow(() -> new ConfigurationException("The topology has no process with name=" + name));
+    }
+
+    public List<ProcessConfig> getProcesses(ProcessKind kind) {
+        return processes.stream().filter(process -> process.kind() == kind).toList();
+    }
+
+    public TopologyFile withProcesses(List<ProcessConfig> newProcesses) {
+        return new TopologyFile(
+                clusterId, signOff, shardWitnessGroups, settings, provider, secretsDirectory, newProcesses);
+    }
+
+    /** Returns the secrets directory of a topology that was read from {@code topologyPath}. */
+    public Path resolveSecretsDirectory(Path topologyPath) {
+        return topologyPath.toAbsolutePath().resolveSibling(secretsDirectory).normalize();
+    }
+}

@@ -1,0 +1,246 @@
+package dev.payoutdb.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.core.topology.Topology;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a {@link TopologyFile}, whose fields may be null because JSON omitted them. Reports the first error. */
+final class TopologyValidator {
+    /** Names appear in file names, certificates and the connection preamble. */
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+    private static final int QUORUM_MEMBER_COUNT = 3;
+    private static final int MAX_API_LOOP_COUNT = 64;
+
+    private final TopologyFile file;
+    private final Map<Address, String> fieldsByBoundAddress = new HashMap<>();
+
+    private TopologyValidator(TopologyFile file) {
+        this.file = file;
+    }
+
+    static void validate(TopologyFile file) {
+        TopologyValidator validator = new TopologyValidator(file);
+        checkName("cluster_id", file.clusterId());
+        validator.checkSettings();
+        validator.checkProvider();
+        int shardCount =
+                require("shard_witness_groups", file.shardWitnessGroups()).size();
+        checkRange("the length of shard_witness_groups", shardCount, 1, ShardMap.BUCKET_COUNT);
+        validator.checkProcesses();
+        validator.checkShards();
+        validator.checkWitnessGroups();
+        validator.checkCoordinators();
+        check(!file.getProcesses(ProcessKind.GATEWAY).isEmpty(), "processes", "must include a gateway");
+        check(!file.getProcesses(ProcessKind.ROUTER).isEmpty(), "processes", "must include a router");
+        validator.checkRelatedSettings();
+    }
+
+    private void checkSettings() {
+        List<String> knownNames = Arrays.stream(Setting.values())
+                .map(TopologyValidator::formatName)
+                .toList();
+        file.settings().forEach((name, value) -> {
+            String field = "settings." + name;
+            check(knownNames.contains(name), field, "unknown setting; the settings are " + knownNames);
+            check(require(field, value) >= 0, field, "must not be negative, was " + value);
+        });
+    }
+
+    private void checkRelatedSettings() {
+        Topology topology = file.toTopology();
+        for (Setting setting :
+                List.of(Setting.HEARTBEAT_INTERVAL_MS, Setting.LOG_SEGMENT_BYTES, Setting.MAX_UNCOMMITTED_RECORDS)) {
+            check(topology.getSetting(setting) > 0, "settings." + formatName(setting), "must be positive, was 0");
+        }
+        checkRange("settings.page_bytes", topology.getSetting(Setting.PAGE_BYTES), 1, Network.MAX_MESSAGE_BYTES / 4);
+        checkOrder(topology, Setting.HEARTBEAT_INTERVAL_MS, Setting.FAILURE_TIMEOUT_MS);
+        checkOrder(topology, Setting.PULL_HOLD_MS, Setting.SEND_DEADLINE_MS);
+    }
+
+    private static void checkOrder(Topology topology, Setting smaller, Setting greater) {
+        check(
+                topology.getSetting(smaller) < topology.getSetting(greater),
+                "settings." + formatName(greater),
+                "must exceed %s=%d, was %d"
+                        .formatted(formatName(smaller), topology.getSetting(smaller), topology.getSetting(greater)));
+    }
+
+    private void checkProvider() {
+        ProviderConfig provider = require("provider", file.provider());
+        URI url;
+        try {
+            url = new URI(require("provider.url", provider.url()));
+        } catch (URISyntaxException e) {
+            throw new ConfigurationException("provider.url: " + e.getReason(), e);
+        }
+        boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+        check(isHttp && url.getHost() != null, "provider.url", "must be an http or https URL with a host");
+        check(url.getUserInfo() == null, "provider.url", "must not contain a credential");
+        checkRange("provider.max_payouts_per_request", provider.maxPayoutsPerRequest(), 1, 100_000);
+        checkRange("provider.max_requests_per_second", provider.maxRequestsPerSecond(), 1, 1_000_000);
+    }
+
+    private void checkProcesses() {
+        Set<String> names = new HashSet<>();
+        List<ProcessConfig> processes = require("processes", file.processes());
+        for (int index = 0; index < processes.size(); index++) {
+            String field = "processes[" + index + "]";
+            ProcessConfig process = require(field, processes.get(index));
+            checkName(field + ".name", process.name());
+            check(names.add(process.name()), field + ".name", "duplicate name " + process.name());
+            checkProcess("processes[" + process.name() + "].", process);
+        }
+    }
+
+    private void checkProcess(String prefix, ProcessConfig process) {
+        ProcessKind kind = require(prefix + "kind", process.kind());
+        checkName(prefix + "site", process.site());
+        checkPresence(prefix + "shard", process.shard(), kind, kind == ProcessKind.NODE);
+        checkPresence(prefix + "witness_group", process.witnessGroup(), kind, kind == ProcessKind.WITNESS);
+        checkPresence(prefix + "listen_address", process.listenAddress(), kind, kind != ProcessKind.ROUTER);
+        checkPresence(prefix + "api_address", process.apiAddress(), kind, kind == ProcessKind.ROUTER);
+        checkPresence(prefix + "zookeeper", process.zookeeper(), kind, kind == ProcessKind.COORDINATOR);
+        if (kind == ProcessKind.ROUTER) {
+            checkPresence(prefix + "advertised_address", process.advertisedAddress(), kind, false);
+        } else {
+            checkPresence(prefix + "api_loop_count", process.apiLoopCount(), kind, false);
+        }
+        if (process.shard() != null) {
+            checkRange(
+                    prefix + "shard",
+                    process.shard(),
+                    0,
+                    file.shardWitnessGroups().size() - 1);
+        }
+        if (process.witnessGroup() != null) {
+            checkName(prefix + "witness_group", process.witnessGroup());
+        }
+        if (process.apiLoopCount() != null) {
+            checkRange(prefix + "api_loop_count", process.apiLoopCount(), 1, MAX_API_LOOP_COUNT);
+        }
+        if (process.certificateHosts() != null) {
+            process.certificateHosts().forEach(host -> require(prefix + "certificate_hosts[]", host));
+        }
+        check(
+                process.findDialAddress().filter(Address::isWildcard).isEmpty(),
+                prefix + "advertised_address",
+                "must name a host that peers can dial, because a wildcard address does not");
+        checkUnique(prefix + "listen_address", process.listenAddress());
+        checkUnique(prefix + "api_address", process.apiAddress());
+        checkUnique(prefix + "monitoring_address", process.monitoringAddress());
+    }
+
+    private void checkShards() {
+        int[] nodeCounts = new int[file.shardWitnessGroups().size()];
+        file.getProcesses(ProcessKind.NODE).forEach(node -> nodeCounts[requireNonNull(node.shard())]++);
+        for (int shard = 0; shard < nodeCounts.length; shard++) {
+            check(
+                    nodeCounts[shard] >= 2,
+                    "processes",
+                    "shard %d needs at least 2 nodes, has %d".formatted(shard, nodeCounts[shard]));
+        }
+    }
+
+    private void checkWitnessGroups() {
+        Map<String, List<String>> sitesByGroup = new TreeMap<>();
+        for (ProcessConfig witness : file.getProcesses(ProcessKind.WITNESS)) {
+            sitesByGroup
+                    .computeIfAbsent(requireNonNull(witness.witnessGroup()), _ -> new ArrayList<>())
+                    .add(witness.site());
+        }
+        sitesByGroup.forEach((group, sites) -> {
+            check(
+                    sites.size() == QUORUM_MEMBER_COUNT,
+                    "processes",
+                    "witness_group %s needs exactly 3 witnesses, has %d".formatted(group, sites.size()));
+            check(
+                    new HashSet<>(sites).size() != 2,
+                    "processes",
+                    "witness_group %s must span 3 sites or lie in 1, but its sites are %s".formatted(group, sites));
+        });
+        for (int shard = 0; shard < file.shardWitnessGroups().size(); shard++) {
+            String field = "shard_witness_groups[" + shard + "]";
+            String group = require(field, file.shardWitnessGroups().get(shard));
+            check(sitesByGroup.containsKey(group), field, "no witness has witness_group=" + group);
+        }
+    }
+
+    private void checkCoordinators() {
+        List<ProcessConfig> coordinators = file.getProcesses(ProcessKind.COORDINATOR);
+        check(
+                coordinators.size() == QUORUM_MEMBER_COUNT,
+                "processes",
+                "must include exactly 3 coordinators, has " + coordinators.size());
+        Set<Integer> ids = new HashSet<>();
+        for (ProcessConfig coordinator : coordinators) {
+            String prefix = "processes[" + coordinator.name() + "].zookeeper.";
+            ZooKeeperConfig member = requireNonNull(coordinator.zookeeper());
+            checkRange(prefix + "id", member.id(), 1, 255);
+            check(ids.add(member.id()), prefix + "id", "duplicate ID " + member.id());
+            checkUnique(prefix + "quorum_address", require(prefix + "quorum_address", member.quorumAddress()));
+            checkUnique(prefix + "election_address", require(prefix + "election_address", member.electionAddress()));
+            require(prefix + "client_address", member.clientAddress());
+        }
+    }
+
+    /** Processes on different machines can share a loopback or wildcard address, so those are exempt. */
+    private void checkUnique(String field, @Nullable Address address) {
+        if (address != null && !address.isWildcard() && !address.isLoopback()) {
+            String otherField = fieldsByBoundAddress.putIfAbsent(address, field);
+            check(otherField == null, field, address + " is also " + otherField);
+        }
+    }
+
+    private static void checkPresence(String field, @Nullable Object value, ProcessKind kind, boolean required) {
+        check(
+                (value != null) == required,
+                field,
+                (required ? "is required for kind=" : "is not allowed for kind=") + formatName(kind));
+    }
+
+    private static void checkName(String field, @Nullable String name) {
+        check(
+                NAME.matcher(require(field, name)).matches(),
+                field,
+                "must match " + NAME.pattern() + ", was \"" + name + "\"");
+    }
+
+    private static void checkRange(String field, long value, long minimum, long maximum) {
+        check(value >= minimum && value <= maximum, field, "must be " + minimum + " to " + maximum + ", was " + value);
+    }
+
+    private static <T> T require(String field, @Nullable T value) {
+        if (value == null) {
+            throw new ConfigurationException(field + ": is required");
+        }
+        return value;
+    }
+
+    private static void check(boolean condition, String field, String problem) {
+        if (!condition) {
+            throw new ConfigurationException(field + ": " + problem);
+        }
+    }
+
+    private static String formatName(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}
