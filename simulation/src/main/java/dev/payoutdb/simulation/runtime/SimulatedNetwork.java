@@ -1,0 +1,169 @@
+package dev.payoutdb.simulation.runtime;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries packets with the delays of their sites. Without noise, each link keeps its order. A packet reaches whichever
+ * incarnation of its destination runs when it arrives.
+ */
+public final class SimulatedNetwork {
+    private static final long LOCAL_DELAY_NANOS = 100_000;
+    private static final long JITTER_NANOS = 300_000;
+
+    private final World world;
+    private final Map<String, Host> hosts = new HashMap<>();
+    private final List<PacketFilter> filters = new ArrayList<>();
+    private final List<Consumer<Packet>> sendObservers = new ArrayList<>();
+    private NetworkNoise noise = NetworkNoise.NONE;
+
+    public SimulatedNetwork(World world) {
+        this.world = world;
+    }
+
+    public void addHost(String name, Site site) {
+        hosts.put(name, new Host(name, site));
+    }
+
+    /** Returns the network of a new incarnation of {@code name}, which replaces the previous one. */
+    public Network connect(String name, SimulatedEventLoop loop) {
+        Host host = getHost(name);
+        host.endpoint = new Endpoint(name, loop);
+        return host.endpoint;
+    }
+
+    public void setNoise(NetworkNoise noise) {
+        this.noise = noise;
+    }
+
+    /** Shows {@code observer} every packet as it is sent, before any filter. */
+    public void addSendObserver(Consumer<Packet> observer) {
+        sendObservers.add(observer);
+    }
+
+    public PacketFilter dropPackets(Predicate<Packet> predicate) {
+        return addFilter(new PacketFilter(this, predicate, false));
+    }
+
+    public PacketFilter holdPackets(Predicate<Packet> predicate) {
+        return addFilter(new PacketFilter(this, predicate, true));
+    }
+
+    public void removeAllFilters() {
+        List<PacketFilter> removedFilters = List.copyOf(filters);
+        filters.clear();
+        removedFilters.forEach(PacketFilter::remove);
+    }
+
+    /** Returns whether the filters let the packets of {@code source} reach {@code destination}, whatever their kind. */
+    public boolean isReachable(String source, String destination) {
+        Packet probe = new Packet(source, destination, Envelope.getDefaultInstance());
+        return filters.stream().noneMatch(filter -> filter.matches(probe));
+    }
+
+    /** Passes {@code packet} through the filters and the noise, to its destination. */
+    public void route(Packet packet) {
+        for (PacketFilter filter : filters) {
+            if (filter.intercept(packet)) {
+                return;
+            }
+        }
+        SeededRandom random = world.random();
+        if (random.drawChance(noise.lossProbability())) {
+            return;
+        }
+        Host source = getHost(packet.source());
+        Host destination = getHost(packet.destination());
+        long nowNanos = world.scheduler().getNowNanos();
+        long linkNanos = LOCAL_DELAY_NANOS + source.site.getDelayNanos(destination.site) + random.nextLong(JITTER_NANOS);
+        long delayNanos = source.lastArrivalNanos.merge(destination.name, nowNanos + linkNanos, Math::max) - nowNanos;
+        if (random.drawChance(noise.duplicateProbability())) {
+            scheduleDelivery(delayNanos + drawExtraDelayNanos(), destination, packet);
+        }
+        long extraNanos = random.drawChance(noise.delayProbability()) ? drawExtraDelayNanos() : 0;
+        scheduleDelivery(delayNanos + extraNanos, destination, packet);
+    }
+
+    void removeFilter(PacketFilter filter) {
+        filters.remove(filter);
+    }
+
+    private PacketFilter addFilter(PacketFilter filter) {
+        filters.add(filter);
+        return filter;
+    }
+
+    private long drawExtraDelayNanos() {
+        return world.random().drawLogUniform(1, noise.maxDelayMs()) * Scheduler.NANOS_PER_MS;
+    }
+
+    private void scheduleDelivery(long delayNanos, Host destination, Packet packet) {
+        world.scheduler().scheduleNanos(delayNanos, () -> {
+            if (destination.endpoint != null) {
+                destination.endpoint.deliver(packet);
+            }
+        });
+    }
+
+    private Host getHost(String name) {
+        Host host = hosts.get(name);
+        if (host == null) {
+            throw new IllegalArgumentException("The network has no host with name=" + name);
+        }
+        return host;
+    }
+
+    private static final class Host {
+        private final String name;
+        private final Site site;
+        private final Map<String, Long> lastArrivalNanos = new HashMap<>();
+        private @Nullable Endpoint endpoint;
+
+        Host(String name, Site site) {
+            this.name = name;
+            this.site = site;
+        }
+    }
+
+    private final class Endpoint implements Network {
+        private final String name;
+        private final SimulatedEventLoop loop;
+        private Receiver receiver = (_, _) -> {};
+
+        Endpoint(String name, SimulatedEventLoop loop) {
+            this.name = name;
+            this.loop = loop;
+        }
+
+        @Override
+        public void send(String peer, Envelope envelope) {
+            Packet packet = new Packet(name, peer, envelope);
+            if (world.trace().isEnabled(Trace.Level.MESSAGES)) {
+                world.trace().write(Trace.Level.MESSAGES, name, "->", peer, envelope);
+            }
+            for (Consumer<Packet> observer : sendObservers) {
+                observer.accept(packet);
+            }
+            route(packet);
+        }
+
+        @Override
+        public void keepConnected(String peer) {}
+
+        @Override
+        public void setReceiver(Receiver receiver) {
+            this.receiver = receiver;
+        }
+
+        void deliver(Packet packet) {
+            loop.runTask(() -> receiver.receive(packet.source(), packet.envelope()));
+        }
+    }
+}
