@@ -1,0 +1,279 @@
+package dev.payoutdb.core.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.proto.Destination;
+import dev.payoutdb.core.proto.MetadataEntry;
+import dev.payoutdb.core.proto.PayoutRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streaming codec between a JSON payout request and the canonical {@link PayoutRequest}. Writing a request and
+ * reading it again gives identical bytes, which lets a receipt be verified by its request hash.
+ *
+ * <p>The read methods start with the parser on the first token of a value. They leave it on that value's last token,
+ * also when they throw {@link InvalidPayoutException}, so the caller can continue with the next item of an array. After
+ * an {@link IOException} the document is malformed and the parser is unusable.
+ */
+public final class PayoutJson {
+    /** Thread-safe. Field names are not interned, because clients choose the metadata keys. */
+    public static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .build();
+
+    private static final List<String> REQUEST_FIELDS = List.of(
+            "idempotency_key",
+            "account_id",
+            "amount_minor",
+            "currency",
+            "destination",
+            "reference",
+            "metadata",
+            "replaces");
+    private static final List<String> DESTINATION_FIELDS = List.of("routing_number", "account_number", "holder_name");
+    private static final int MAX_ECHOED_NAME_LENGTH = 64;
+
+    private PayoutJson() {}
+
+    /** Reads the fields that a document has beside those of the request. */
+    @FunctionalInterface
+    public interface ExtraFieldReader {
+        /** Consumes the value whose first token {@code parser} is on. */
+        void readField(String name, JsonParser parser) throws IOException, InvalidPayoutException;
+    }
+
+    /** Reads and validates a request. */
+    public static PayoutRequest readRequest(JsonParser parser) throws IOException, InvalidPayoutException {
+        return readRequest(parser, null);
+    }
+
+    /**
+     * Reads and validates a request.
+     *
+     * @param headerKey the {@code Idempotency-Key} header, which must equal the key in the body if both are present
+     */
+    public static PayoutRequest readRequest(JsonParser parser, @Nullable String headerKey)
+            throws IOException, InvalidPayoutException {
+        PayoutRequest request = readValue(parser, headerKey, (name, _) -> {
+            throw createUnknownFieldError("", name);
+        });
+        PayoutValidator.validate(request);
+        return request;
+    }
+
+    /**
+     * Reads the request that is embedded in a receipt or another document. It checks types but no limits, so that a
+     * later change of a limit cannot make an old receipt unreadable.
+     */
+    public static PayoutRequest readEmbeddedRequest(JsonParser parser, ExtraFieldReader extraFields)
+            throws IOException, InvalidPayoutException {
+        return readValue(parser, null, extraFields);
+    }
+
+    /** Writes {@code request} as an object, with the account number unmasked. */
+    public static void writeRequest(JsonGenerator generator, PayoutRequest request) throws IOException {
+        generator.writeStartObject();
+        writeRequestFields(generator, request);
+        generator.writeEndObject();
+    }
+
+    /** Writes the fields of {@code request} into the current object, with the account number unmasked. */
+    public static void writeRequestFields(JsonGenerator generator, PayoutRequest request) throws IOException {
+        generator.writeStringField("idempotency_key", request.getIdempotencyKey());
+        generator.writeStringField("account_id", request.getAccountId());
+        generator.writeNumberField("amount_minor", request.getAmountMinor());
+        generator.writeStringField("currency", request.getCurrency());
+        generator.writeObjectFieldStart("destination");
+        generator.writeStringField("routing_number", request.getDestination().getRoutingNumber());
+        generator.writeStringField("account_number", request.getDestination().getAccountNumber());
+        generator.writeStringField("holder_name", request.getDestination().getHolderName());
+        generator.writeEndObject();
+        writeOptionalFields(generator, request);
+    }
+
+    /** Writes those of {@code reference}, {@code metadata} and {@code replaces} that are present. */
+    public static void writeOptionalFields(JsonGenerator generator, PayoutRequest request) throws IOException {
+        if (request.hasReference()) {
+            generator.writeStringField("reference", request.getReference());
+        }
+        if (request.getMetadataCount() > 0) {
+            generator.writeObjectFieldStart("metadata");
+            for (MetadataEntry entry : request.getMetadataList()) {
+                generator.writeStringField(entry.getKey(), entry.getValue());
+            }
+            generator.writeEndObject();
+        }
+        if (!request.getReplaces().isEmpty()) {
+            generator.writeStringField("replaces", request.getReplaces());
+        }
+    }
+
+    /** Describes malformed JSON by its location. Jackson's own message quotes the input, such as an account number. */
+    public static String describeSyntaxError(IOException error) {
+        JsonLocation location = error instanceof JsonProcessingException jsonError ? jsonError.getLocation() : null;
+        return location == null
+                ? "The body is not valid JSON"
+                : "The body is not valid JSON at line %d, column %d"
+                        .formatted(location.getLineNr(), location.getColumnNr());
+    }
+
+    private static PayoutRequest readValue(JsonParser parser, @Nullable String headerKey, ExtraFieldReader extraFields)
+            throws IOException, InvalidPayoutException {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            parser.skipChildren();
+            throw new InvalidPayoutException("payout", "must be a JSON object");
+        }
+        JsonStreamContext enclosingContext = parser.getParsingContext().getParent();
+        try {
+            return readObject(parser, headerKey, extraFields);
+        } catch (InvalidPayoutException e) {
+            while (parser.getParsingContext().getNestingDepth() > enclosingContext.getNestingDepth()) {
+                // Throws if the input ends inside the object.
+                parser.nextToken();
+            }
+            throw e;
+        }
+    }
+
+    private static PayoutRequest readObject(JsonParser parser, @Nullable String headerKey, ExtraFieldReader extraFields)
+            throws IOException, InvalidPayoutException {
+        PayoutRequest.Builder request = PayoutRequest.newBuilder();
+        if (headerKey != null) {
+            request.setIdempotencyKey(headerKey);
+        }
+        int seenFields = 0;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            JsonToken token = parser.nextToken();
+            int fieldIndex = REQUEST_FIELDS.indexOf(name);
+            if (fieldIndex < 0) {
+                extraFields.readField(name, parser);
+                continue;
+            }
+            seenFields = markSeen(seenFields, fieldIndex, "", name);
+            if (token == JsonToken.VALUE_NULL) {
+                continue;
+            }
+            switch (name) {
+                case "idempotency_key" -> request.setIdempotencyKey(readKey(parser, headerKey));
+                case "account_id" -> request.setAccountId(readString(parser, "", name));
+                case "amount_minor" -> request.setAmountMinor(readAmount(parser));
+                case "currency" -> request.setCurrency(readString(parser, "", name));
+                case "destination" -> request.setDestination(readDestination(parser));
+                case "reference" -> request.setReference(readString(parser, "", name));
+                case "metadata" -> readMetadata(parser, request);
+                default -> request.setReplaces(readReplacedKey(parser));
+            }
+        }
+        return request.build();
+    }
+
+    private static String readKey(JsonParser parser, @Nullable String headerKey)
+            throws IOException, InvalidPayoutException {
+        String key = readString(parser, "", "idempotency_key");
+        if (headerKey != null && !headerKey.equals(key)) {
+            throw new InvalidPayoutException("idempotency_key", "differs from the Idempotency-Key header");
+        }
+        return key;
+    }
+
+    private static String readReplacedKey(JsonParser parser) throws IOException, InvalidPayoutException {
+        String key = readString(parser, "", "replaces");
+        if (key.isEmpty()) {
+            throw new InvalidPayoutException("replaces", "must be an idempotency key or null, and is empty");
+        }
+        return key;
+    }
+
+    private static long readAmount(JsonParser parser) throws IOException, InvalidPayoutException {
+        if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT
+                || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+            throw PayoutValidator.createAmountError();
+        }
+        return parser.getLongValue();
+    }
+
+    private static Destination readDestination(JsonParser parser) throws IOException, InvalidPayoutException {
+        requireObject(parser, "destination");
+        String prefix = "destination.";
+        Destination.Builder destination = Destination.newBuilder();
+        int seenFields = 0;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            int fieldIndex = DESTINATION_FIELDS.indexOf(name);
+            if (fieldIndex < 0) {
+                throw createUnknownFieldError(prefix, name);
+            }
+            seenFields = markSeen(seenFields, fieldIndex, prefix, name);
+            if (parser.nextToken() == JsonToken.VALUE_NULL) {
+                continue;
+            }
+            String value = readString(parser, prefix, name);
+            switch (name) {
+                case "routing_number" -> destination.setRoutingNumber(value);
+                case "account_number" -> destination.setAccountNumber(value);
+                default -> destination.setHolderName(value);
+            }
+        }
+        return destination.build();
+    }
+
+    private static void readMetadata(JsonParser parser, PayoutRequest.Builder request)
+            throws IOException, InvalidPayoutException {
+        requireObject(parser, "metadata");
+        String prefix = "metadata.";
+        Map<String, Optional<String>> entries = new TreeMap<>();
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            Optional<String> value = parser.nextToken() == JsonToken.VALUE_NULL
+                    ? Optional.empty()
+                    : Optional.of(readString(parser, prefix, key));
+            if (entries.put(key, value) != null) {
+                throw new InvalidPayoutException(formatPath(prefix, key), "appears twice");
+            }
+        }
+        entries.forEach((key, value) -> value.ifPresent(text ->
+                request.addMetadata(MetadataEntry.newBuilder().setKey(key).setValue(text))));
+    }
+
+    private static void requireObject(JsonParser parser, String field) throws InvalidPayoutException {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw new InvalidPayoutException(field, "must be a JSON object");
+        }
+    }
+
+    private static String readString(JsonParser parser, String prefix, String name)
+            throws IOException, InvalidPayoutException {
+        if (parser.currentToken() != JsonToken.VALUE_STRING) {
+            throw new InvalidPayoutException(formatPath(prefix, name), "must be a string");
+        }
+        return parser.getText();
+    }
+
+    private static int markSeen(int seenFields, int fieldIndex, String prefix, String name)
+            throws InvalidPayoutException {
+        if ((seenFields & (1 << fieldIndex)) != 0) {
+            throw new InvalidPayoutException(prefix + name, "appears twice");
+        }
+        return seenFields | (1 << fieldIndex);
+    }
+
+    private static InvalidPayoutException createUnknownFieldError(String prefix, String name) {
+        return new InvalidPayoutException(formatPath(prefix, name), "is not a known field");
+    }
+
+    /** Shortens a name that the client chose, and masks long digit runs in case it is a misplaced account number. */
+    private static String formatPath(String prefix, String name) {
+        String shortName = name.substring(0, Math.min(name.length(), MAX_ECHOED_NAME_LENGTH));
+        return prefix + shortName.replaceAll("[0-9]{5,}", "*****").replaceAll("[\\p{Cc}\\p{Cs}]", "?");
+    }
+}

@@ -1,0 +1,95 @@
+package dev.payoutdb.server.gateway;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The gateway's adapter to one bank. All methods are called on the gateway's event loop and must not block. Each
+ * callback runs exactly once, on that loop, after the call has returned, and within a bounded time.
+ *
+ * <p>The bank does not deduplicate. An adapter must never repeat a submission, and must not use a client that does.
+ */
+public interface BankProvider extends AutoCloseable {
+    /** Returns the bank's present limits. */
+    Limits getLimits();
+
+    /** Returns whether the bank is reachable and a submission could be written now, without a handshake. */
+    boolean isReady();
+
+    /**
+     * Sends one request, at most once.
+     *
+     * @param bodies serialized {@code PayoutRequest}s
+     * @param deadlineNanos a time of the loop's clock. The adapter checks it immediately before the first byte, and
+     *     answers {@link SubmitResult.NotWritten} if it has passed.
+     */
+    void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult);
+
+    /** Reads every receipt of up to 1,000 keys, duplicates included. */
+    void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult);
+
+    /**
+     * Reads one page of the bank's receipt log, which only grows at its end.
+     *
+     * @param cursor empty for the first page, and then the previous page's {@code nextCursor}
+     */
+    void readReceiptLog(String cursor, Consumer<ReadResult> onResult);
+
+    /** Releases connections and threads. It may block, and is not called on the loop. */
+    @Override
+    default void close() {}
+
+    /** Builds a receipt whose body and hash come from {@code echoedRequest}, the payout that the bank says it got. */
+    static Receipt createReceipt(PayoutRequest echoedRequest, String receiptId, boolean declined) {
+        ByteString body = echoedRequest.toByteString();
+        return Receipt.newBuilder()
+                .setIdempotencyKey(echoedRequest.getIdempotencyKey())
+                .setReceiptId(receiptId)
+                .setDeclined(declined)
+                .setRequestHash(RequestHash.compute(body))
+                .setBody(body)
+                .build();
+    }
+
+    /**
+     * What the bank accepts.
+     *
+     * @param maxRequestsPerSecond covers submissions and reads together; 0 for no limit
+     */
+    record Limits(int maxPayoutsPerRequest, int maxRequestsPerSecond) {
+        public Limits {
+            checkArgument(maxPayoutsPerRequest >= 1, "maxPayoutsPerRequest must be >= 1, was %s", maxPayoutsPerRequest);
+            checkArgument(maxRequestsPerSecond >= 0, "maxRequestsPerSecond must be >= 0, was %s", maxRequestsPerSecond);
+        }
+    }
+
+    /** {@link Throttled} and {@link NotWritten} cause the payouts to be sent again, so they need proof. */
+    sealed interface SubmitResult {
+        /** The bank answered. Each receipt comes from {@link #createReceipt}. */
+        record Answered(List<Receipt> receipts) implements SubmitResult {}
+
+        /** The bank refused the request without reading it (HTTP 429). {@code retryAfterMs} is 0 if it named none. */
+        record Throttled(long retryAfterMs) implements SubmitResult {}
+
+        /** No byte of the request was passed to the operating system, and none will be. */
+        record NotWritten(String reason) implements SubmitResult {}
+
+        /** Anything else, such as a timeout, a reset or a 5xx. The bank may have the payouts, now or later. */
+        record Unknown(String reason) implements SubmitResult {}
+    }
+
+    sealed interface ReadResult {
+        /** {@code nextCursor} is empty for a lookup and at the end of the log. */
+        record Page(List<Receipt> receipts, String nextCursor) implements ReadResult {}
+
+        record Throttled(long retryAfterMs) implements ReadResult {}
+
+        record Failed(String reason) implements ReadResult {}
+    }
+}

@@ -1,0 +1,20 @@
+package dev.payoutdb.server.gateway;
+
+import java.net.URI;
+
+/**
+ * Selects and configures a bank adapter.
+ *
+ * @param adapter the name of a {@link BankProviderFactory}
+ * @param limits the most that this gateway sends; an adapter may learn lower limits from the bank
+ */
+public record BankProviderConfig(String adapter, URI url, String token, BankProvider.Limits limits) {
+    public static final String DEFAULT_ADAPTER = "http";
+    public static final BankProvider.Limits DEFAULT_LIMITS = new BankProvider.Limits(1_000, 0);
+
+    /** Omits the token. */
+    @Override
+    public String toString() {
+        return "BankProviderConfig[adapter=%s, url=%s, limits=%s]".formatted(adapter, url, limits);
+    }
+}
