@@ -40,7 +40,7 @@ public final class Protos {
 
     /** Returns the evidence of {@code chunk} alone. */
     public static LogChunk stripBodies(LogChunk chunk) {
-        return chunk.getBodies().isEmpty()
+        return chunk.getBodiesMissing()
                 ? chunk
                 : chunk.toBuilder().clearBodies().setBodiesMissing(true).build();
     }

@@ -1,0 +1,130 @@
+package dev.payoutdb.server.state;
+
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.Total;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The gap ledger of one promotion. Only the records of the log change it. */
+public final class Ledger {
+    final StoredLedger.Builder row;
+    final List<Total> totals;
+
+    Ledger(StoredLedger stored) {
+        row = stored.toBuilder().clearTotals();
+        totals = new ArrayList<>(stored.getTotalsList());
+    }
+
+    /** Returns the epoch that the promotion started, which identifies the ledger in its shard. */
+    public long getEpoch() {
+        return row.getNewEpoch();
+    }
+
+    public EpochStart getStart() {
+        return row.getStart();
+    }
+
+    public long getEndPosition() {
+        return row.getEndPosition();
+    }
+
+    public long getBodySearchPosition() {
+        return row.getBodySearchPosition();
+    }
+
+    public long getLastBodyPosition() {
+        return row.getLastBodyPosition();
+    }
+
+    public boolean isForced() {
+        return getStart().getCause() == PromotionCause.FORCED_FAILOVER;
+    }
+
+    public boolean isEmpty() {
+        return totals.isEmpty();
+    }
+
+    public boolean isPromoted() {
+        return row.getPromotedAtMs() != 0;
+    }
+
+    public boolean isReconciled() {
+        return row.getReconciledAtMs() != 0;
+    }
+
+    public boolean isSignedOff() {
+        return row.getSignedOffAtMs() != 0;
+    }
+
+    public boolean isCompared() {
+        return row.hasComparison();
+    }
+
+    public boolean isFenceConfirmed() {
+        return row.hasFenceConfirmedBy();
+    }
+
+    public boolean areReceiptsRead() {
+        return row.getReceiptsRead();
+    }
+
+    public boolean areClaimsRebuilt() {
+        return row.getClaimsRebuilt();
+    }
+
+    public long countUnresolved() {
+        return countUnresolved(_ -> true);
+    }
+
+    /** Counts the entries that a receipt could reconstruct. */
+    public long countUnresolvedSettled() {
+        return countUnresolved(state -> state == PayoutState.PAID || state == PayoutState.DECLINED);
+    }
+
+    private long countUnresolved(Predicate<PayoutState> stateFilter) {
+        return totals.stream()
+                .filter(total -> total.getGapStatus() == GapStatus.UNRESOLVED && stateFilter.test(total.getState()))
+                .mapToLong(Total::getCount)
+                .sum();
+    }
+
+    /** Explains what must happen before anyone can sign off. Unresolved entries are no obstacle. */
+    public List<String> getSignOffBlockers() {
+        List<String> blockers = new ArrayList<>();
+        if (isSignedOff()) {
+            return blockers;
+        }
+        if (!isPromoted()) {
+            blockers.add("The gateways are not fenced yet.");
+        }
+        if (!isReconciled()) {
+            blockers.add("The cross-check of logs and receipts is still running.");
+        }
+        long contradictionCount = row.getContradictionCount() - row.getSettledContradictionCount();
+        if (contradictionCount > 0) {
+            blockers.add(
+                    "Sources contradict each other in %d cases. An operator must review and settle the contradictions."
+                            .formatted(contradictionCount));
+        }
+        if (isForced() && !isFenceConfirmed()) {
+            blockers.add(
+                    "An operator must confirm that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request from them.");
+        }
+        if (isForced() && !areReceiptsRead()) {
+            blockers.add("The provider's receipt log has not been read since the operator's confirmation.");
+        }
+        if (isForced() && !areClaimsRebuilt()) {
+            blockers.add("The key claims are not rebuilt from all shards yet.");
+        }
+        return blockers;
+    }
+
+    public StoredLedger toStored() {
+        return row.clone().addAllTotals(totals).build();
+    }
+}

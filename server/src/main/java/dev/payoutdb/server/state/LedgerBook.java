@@ -1,0 +1,143 @@
+package dev.payoutdb.server.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StoredLedger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's ledgers. As each epoch has one, they are also its epoch history. */
+public final class LedgerBook {
+    private final PositionTable<StoredLedger> table;
+    private final NavigableMap<Long, Ledger> ledgers = new TreeMap<>();
+    private final Set<Long> changedEpochs = new TreeSet<>();
+
+    /** The ledgers that are not signed off. Hot paths look at these alone. */
+    private final List<Ledger> openLedgers = new ArrayList<>();
+
+    LedgerBook(PositionTable<StoredLedger> table) {
+        this.table = table;
+        table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
+        ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
+    }
+
+    /** Returns all ledgers, oldest first. */
+    public Collection<Ledger> getAll() {
+        return Collections.unmodifiableCollection(ledgers.values());
+    }
+
+    /** Returns the ledgers that are not signed off, oldest first. */
+    public List<Ledger> getOpen() {
+        return List.copyOf(openLedgers);
+    }
+
+    public @Nullable Ledger find(long epoch) {
+        return ledgers.get(epoch);
+    }
+
+    public boolean areAllSignedOff() {
+        return openLedgers.isEmpty();
+    }
+
+    public boolean areAllReconciled() {
+        for (Ledger ledger : openLedgers) {
+            if (!ledger.isReconciled()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean areAllClaimsRebuilt() {
+        for (Ledger ledger : openLedgers) {
+            if (ledger.isForced() && !ledger.areClaimsRebuilt()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the newest forced ledger that is not signed off. Receipts may name payouts of its unknown range. */
+    public Optional<Ledger> findOpenForced() {
+        return openLedgers.reversed().stream().filter(Ledger::isForced).findFirst();
+    }
+
+    /** Returns the newest epoch that a forced failover started, or 0. */
+    public long getForcedEpoch() {
+        return ledgers.descendingMap().values().stream()
+                .filter(Ledger::isForced)
+                .mapToLong(Ledger::getEpoch)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Classifies {@code token} against the log that is applied up to {@code applied}. */
+    TokenCheck checkToken(LogPoint token, LogPoint applied) {
+        if (token.getPosition() == 0) {
+            return new TokenCheck.Reached();
+        }
+        if (token.getEpoch() > applied.getEpoch()) {
+            return new TokenCheck.NotReached();
+        }
+        Ledger ledger = ledgers.get(token.getEpoch());
+        if (ledger != null && token.getPosition() <= ledger.getEndPosition()) {
+            return new TokenCheck.Invalid();
+        }
+        if (token.getEpoch() == applied.getEpoch()) {
+            return token.getPosition() <= applied.getPosition()
+                    ? new TokenCheck.Reached()
+                    : new TokenCheck.NotReached();
+        }
+        Collection<Ledger> successors = ledgers.tailMap(token.getEpoch(), false).values();
+        if (ledger != null
+                && token.getPosition() <= successors.iterator().next().getEndPosition()) {
+            return new TokenCheck.Reached();
+        }
+        return successors.stream()
+                .filter(Ledger::isForced)
+                .findFirst()
+                .<TokenCheck>map(forced -> new TokenCheck.Lost(forced.getEpoch()))
+                .orElseGet(TokenCheck.Invalid::new);
+    }
+
+    void add(StoredLedger stored) {
+        Ledger ledger = new Ledger(stored);
+        ledgers.put(ledger.getEpoch(), ledger);
+        openLedgers.add(ledger);
+        changedEpochs.add(ledger.getEpoch());
+    }
+
+    /** Returns the ledger of {@code epoch}, and marks it as changed. */
+    Ledger getForUpdate(long epoch) {
+        changedEpochs.add(epoch);
+        return requireNonNull(ledgers.get(epoch), "The log names a ledger that no epoch start opened");
+    }
+
+    /** Signs off {@code ledger} and freezes its totals, unless something blocks that. */
+    void signOff(Ledger ledger, long timestampMs, @Nullable Attribution operator) {
+        if (ledger.isSignedOff() || !ledger.getSignOffBlockers().isEmpty()) {
+            return;
+        }
+        ledger.row.setSignedOffAtMs(timestampMs).addAllSignedOffTotals(ledger.totals);
+        if (operator != null) {
+            ledger.row.setSignedOffBy(operator);
+        }
+        openLedgers.remove(ledger);
+    }
+
+    void writeChanges() {
+        changedEpochs.forEach(
+                epoch -> table.put(epoch, requireNonNull(ledgers.get(epoch)).toStored()));
+        changedEpochs.clear();
+    }
+}

@@ -1,0 +1,173 @@
+package dev.payoutdb.server.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.StateHeaderOrBuilder;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The applied state of one shard. Everything outside this package only reads it. */
+public final class ShardState implements StateView {
+    private final KeyValueStore store;
+    private final String clusterId;
+    private final int shard;
+    private final List<StateListener> listeners = new ArrayList<>();
+    private boolean reloading;
+
+    StateTables tables;
+    LedgerBook ledgers;
+    NavigableMap<Long, StoredBatch> openBatches;
+
+    public ShardState(KeyValueStore store, String clusterId, int shard) {
+        this.store = store;
+        this.clusterId = clusterId;
+        this.shard = shard;
+        if (store.get(StateTables.HEADER_KEY) == null
+                && !store.scan(new byte[0], StateTables.HEADER_KEY, 1).isEmpty()) {
+            // A crash interrupted a snapshot load.
+            store.clear(false);
+        }
+        load();
+    }
+
+    private void load() {
+        tables = new StateTables(store, clusterId, shard);
+        ledgers = new LedgerBook(tables.ledgers);
+        openBatches = tables.batches.scanAll();
+    }
+
+    public void addListener(StateListener listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(StateListener listener) {
+        listeners.remove(listener);
+    }
+
+    List<StateListener> getListeners() {
+        return listeners;
+    }
+
+    /** Stops all use of the store, whose rows a snapshot is about to replace. */
+    void beginReload() {
+        reloading = true;
+        tables.header.clear();
+        List.copyOf(listeners).forEach(StateListener::onReload);
+    }
+
+    void finishReload() {
+        load();
+        reloading = false;
+    }
+
+    public boolean isReloading() {
+        return reloading;
+    }
+
+    Supplier<List<Mutation>> freezeGeneration() {
+        ledgers.writeChanges();
+        return tables.freezeGeneration();
+    }
+
+    @Override
+    public LogPoint getApplied() {
+        return tables.header.getApplied();
+    }
+
+    @Override
+    public boolean isReadable() {
+        return !reloading && tables.header.getFirstBodilessPosition() == 0 && ledgers.areAllReconciled();
+    }
+
+    @Override
+    public boolean areClaimsComplete() {
+        return !reloading && ledgers.areAllClaimsRebuilt();
+    }
+
+    @Override
+    public TokenCheck checkToken(LogPoint token) {
+        return ledgers.checkToken(token, getApplied());
+    }
+
+    @Override
+    public @Nullable StoredPayout findPayout(String idempotencyKey) {
+        return reloading ? null : tables.payouts.find(idempotencyKey);
+    }
+
+    /** Returns a payout that an index or a record names. */
+    public StoredPayout getPayout(String idempotencyKey) {
+        return requireNonNull(findPayout(idempotencyKey), "An index or a record names a payout that the state lacks");
+    }
+
+    @Override
+    public @Nullable StoredAccount findAccount(String accountId) {
+        return reloading ? null : tables.accounts.find(accountId);
+    }
+
+    @Override
+    public @Nullable String findClaim(String idempotencyKey) {
+        return reloading ? null : tables.claims.find(idempotencyKey);
+    }
+
+    /** Returns the payout that {@code replacement} names in {@code replaces}. */
+    public @Nullable StoredPayout findReplacedPayout(PayoutEvidence replacement) {
+        return replacement.getReplaces().isEmpty() ? null : findPayout(replacement.getReplaces());
+    }
+
+    public LedgerBook getLedgers() {
+        return ledgers;
+    }
+
+    /** Returns the batches without a final outcome, by position. */
+    public NavigableMap<Long, StoredBatch> getOpenBatches() {
+        return Collections.unmodifiableNavigableMap(openBatches);
+    }
+
+    /** Returns whether batches may be sent: every ledger is signed off, and no operator has paused the outbox. */
+    public boolean isOutboxOpen() {
+        return !tables.header.getOutboxPaused() && ledgers.areAllSignedOff();
+    }
+
+    /** Returns the live header, with its counters. */
+    public StateHeaderOrBuilder getHeader() {
+        return tables.header;
+    }
+
+    /** Returns the next payout and recovered-body records of the range, and none only at its end. */
+    public List<IndexEntry> scanPositions(long afterPosition, long endPosition, int limit) {
+        return tables.positions.scan(afterPosition, endPosition, limit);
+    }
+
+    /** Returns the next pending payouts by commit position, and none only at the end. */
+    public List<IndexEntry> scanPending(long afterPosition, int limit) {
+        return tables.header.getPendingCount() == 0 ? List.of() : toEntries(tables.pending.scan(afterPosition, limit));
+    }
+
+    /** Returns the next payouts for which a receipt may still appear, and none only at the end. */
+    public List<IndexEntry> scanAwaitingReceipt(long afterPosition, int limit) {
+        return toEntries(tables.awaitingReceipt.scan(afterPosition, limit));
+    }
+
+    public List<StoredOperatorAction> scanActions(long afterPosition, int limit) {
+        return List.copyOf(tables.actions.scan(afterPosition, limit).values());
+    }
+
+    private static List<IndexEntry> toEntries(Map<Long, String> rows) {
+        return rows.entrySet().stream()
+                .map(row -> new IndexEntry(row.getKey(), row.getValue()))
+                .toList();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.payoutdb.server.state;
+
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the state from the committed log, in slices that leave the event loop responsive, and writes it to the
+ * key-value store in the background. The log is the store's write-ahead log.
+ */
+public final class StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
+    private static final int SLICE_BYTES = 256 << 10;
+
+    /** About 60 MiB of heap. A gap of 50,000 payouts fits, and so is reconciled without a read from the store. */
+    private static final int MAX_DIRTY_ROWS = 200_000;
+
+    private final Environment environment;
+    private final KeyValueStore store;
+    private final ShardLog log;
+    private final ShardState state;
+    private final RecordApplier applier;
+    private final List<Runnable> idleWaiters = new ArrayList<>();
+    private long writtenPosition;
+    private long flushedPosition;
+    private long lastWriteAtMs;
+    private boolean applyScheduled;
+    private boolean writing;
+    private boolean stopped;
+
+    public StateMachine(Environment environment, int shard, ShardLog log, KeyValueStore store) {
+        this.environment = environment;
+        this.store = store;
+        this.log = log;
+        state = new ShardState(store, environment.getTopology().getClusterId(), shard);
+        applier = new RecordApplier(state);
+        lastWriteAtMs = environment.loop().monotonicMillis();
+        alignLog();
+    }
+
+    /** Makes the log continue the state. After a crash, either may be the older one. */
+    private void alignLog() {
+        LogPoint applied = state.getApplied();
+        long position = applied.getPosition();
+        if (position < log.getBase().getPosition()
+                || position > log.getEnd().getPosition()
+                || log.getEpochAt(position) != applied.getEpoch()) {
+            LOG.info("The log does not contain applied position={}, and restarts there", position);
+            log.reset(applied);
+        }
+        log.markCommitted(Math.max(log.getCommittedPosition(), position));
+        writtenPosition = position;
+        flushedPosition = position;
+    }
+
+    public ShardState getState() {
+        return state;
+    }
+
+    /** Records that the log is committed up to {@code position}, and applies it. */
+    public void commitThrough(long position) {
+        if (position > log.getCommittedPosition()) {
+            log.markCommitted(position);
+        }
+        if (!applyScheduled) {
+            applySlice();
+        }
+    }
+
+    private void applySlice() {
+        applyScheduled = false;
+        if (stopped || state.isReloading() || !hasBacklog() || (writing && isGenerationFull())) {
+            return;
+        }
+        // Listeners may commit more, and must not re-enter this method.
+        applyScheduled = true;
+        for (LogChunk chunk : log.read(state.getApplied().getPosition(), log.getCommittedPosition(), SLICE_BYTES)) {
+            if (!applier.applyChunk(chunk)) {
+                break;
+            }
+        }
+        if (isGenerationFull()) {
+            writeGeneration();
+        }
+        List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
+        applyScheduled = hasBacklog();
+        if (applyScheduled) {
+            environment.loop().schedule(0, this::applySlice);
+        }
+    }
+
+    private boolean hasBacklog() {
+        return state.getApplied().getPosition() < log.getCommittedPosition();
+    }
+
+    private boolean isGenerationFull() {
+        return state.tables.getDirtyRowCount() >= MAX_DIRTY_ROWS;
+    }
+
+    /** Writes the changed rows if they are old enough. During a reconciliation they are about to change again. */
+    public void writeIfDue() {
+        boolean isDue = environment.loop().monotonicMillis() - lastWriteAtMs
+                >= environment.getSetting(Setting.STATE_WRITE_INTERVAL_MS);
+        if (isDue && state.isReadable() && state.getApplied().getPosition() > writtenPosition) {
+            writeGeneration();
+        }
+    }
+
+    private void writeGeneration() {
+        if (writing || stopped) {
+            return;
+        }
+        writing = true;
+        long position = state.getApplied().getPosition();
+        boolean flush = position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
+        Supplier<List<Mutation>> generation = state.freezeGeneration();
+        environment
+                .loop()
+                .executeBlocking(
+                        () -> {
+                            store.write(generation.get());
+                            if (flush) {
+                                store.flush();
+                            }
+                        },
+                        () -> finishWrite(position, flush));
+    }
+
+    private void finishWrite(long position, boolean flushed) {
+        writing = false;
+        writtenPosition = position;
+        flushedPosition = flushed ? position : flushedPosition;
+        lastWriteAtMs = environment.loop().monotonicMillis();
+        List<Runnable> waiters = List.copyOf(idleWaiters);
+        idleWaiters.clear();
+        waiters.forEach(Runnable::run);
+        commitThrough(0);
+    }
+
+    /** Returns the position up to which the store has the state, although perhaps not durably. */
+    public long getWrittenPosition() {
+        return writtenPosition;
+    }
+
+    /** Discards the log up to {@code position}, as far as the durable state makes it unnecessary. */
+    public void trimLog(long position) {
+        long trimPosition = Math.min(position, flushedPosition);
+        if (trimPosition > log.getBase().getPosition()) {
+            log.trimThrough(trimPosition);
+        }
+    }
+
+    /** Empties the log, and runs {@code onIdle} once nothing uses the store, whose rows the caller then replaces. */
+    public void beginReload(Runnable onIdle) {
+        state.beginReload();
+        log.reset(LogPoint.getDefaultInstance());
+        if (writing) {
+            idleWaiters.add(onIdle);
+        } else {
+            onIdle.run();
+        }
+    }
+
+    /** Continues from the rows of the store, which the caller has flushed. */
+    public void finishReload() {
+        state.finishReload();
+        alignLog();
+        List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+}

@@ -1,0 +1,119 @@
+package dev.payoutdb.server.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The layout of a shard's state in the key-value store. */
+final class StateTables {
+    static final int FORMAT_VERSION = 1;
+
+    /** Sorts after every table, so that a snapshot that was loaded only in part has no header. */
+    static final byte[] HEADER_KEY = {'z'};
+
+    final RowTable<StoredAccount> accounts;
+    final RowTable<String> claims;
+    final RowTable<StoredPayout> payouts;
+    final PositionIndex positions;
+
+    /** The keys of pending payouts, by commit position. */
+    final PositionTable<String> pending;
+
+    /** The keys of payouts for which a receipt may still appear, by commit position. */
+    final PositionTable<String> awaitingReceipt;
+
+    final PositionTable<StoredBatch> batches;
+    final PositionTable<StoredLedger> ledgers;
+    final PositionTable<StoredOperatorAction> actions;
+    final StateHeader.Builder header;
+
+    private final List<WriteBackTable> tables;
+
+    StateTables(KeyValueStore store, String clusterId, int shard) {
+        accounts = new RowTable<>(
+                store, 'a', StoredAccount::toByteArray, bytes -> Protos.parse(StoredAccount.parser(), bytes));
+        batches = new PositionTable<>(
+                store, 'b', StoredBatch::toByteArray, bytes -> Protos.parse(StoredBatch.parser(), bytes));
+        claims = new RowTable<>(store, 'c', StateTables::encodeString, StateTables::decodeString);
+        positions = new PositionIndex(store, 'i');
+        ledgers = new PositionTable<>(
+                store, 'l', StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
+        pending = new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString);
+        payouts = new RowTable<>(
+                store, 'p', StoredPayout::toByteArray, bytes -> Protos.parse(StoredPayout.parser(), bytes));
+        awaitingReceipt = new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString);
+        actions = new PositionTable<>(
+                store,
+                'x',
+                StoredOperatorAction::toByteArray,
+                bytes -> Protos.parse(StoredOperatorAction.parser(), bytes));
+        tables = List.of(accounts, batches, claims, positions, ledgers, pending, payouts, awaitingReceipt, actions);
+        header = readHeader(store, clusterId, shard);
+    }
+
+    private static StateHeader.Builder readHeader(KeyValueStore store, String clusterId, int shard) {
+        byte[] stored = store.get(HEADER_KEY);
+        if (stored == null) {
+            return StateHeader.newBuilder()
+                    .setFormatVersion(FORMAT_VERSION)
+                    .setClusterId(clusterId)
+                    .setShard(shard);
+        }
+        StateHeader header = Protos.parse(StateHeader.parser(), stored);
+        checkState(
+                header.getFormatVersion() == FORMAT_VERSION,
+                "The state has format_version=%s, and this release reads %s",
+                header.getFormatVersion(),
+                FORMAT_VERSION);
+        checkState(
+                header.getClusterId().equals(clusterId) && header.getShard() == shard,
+                "The state belongs to cluster_id=%s shard=%s, not to cluster_id=%s shard=%s",
+                header.getClusterId(),
+                header.getShard(),
+                clusterId,
+                shard);
+        return header.toBuilder();
+    }
+
+    int getDirtyRowCount() {
+        int rowCount = 0;
+        for (WriteBackTable table : tables) {
+            rowCount += table.getDirtyRowCount();
+        }
+        return rowCount;
+    }
+
+    /** Freezes all changes, and returns their encoder, which may run on another thread. */
+    Supplier<List<Mutation>> freezeGeneration() {
+        List<Consumer<List<Mutation>>> encoders =
+                tables.stream().map(WriteBackTable::freezeGeneration).toList();
+        byte[] frozenHeader = header.build().toByteArray();
+        return () -> {
+            List<Mutation> mutations = new ArrayList<>();
+            encoders.forEach(encoder -> encoder.accept(mutations));
+            mutations.add(new Mutation(HEADER_KEY, frozenHeader));
+            return mutations;
+        };
+    }
+
+    private static byte[] encodeString(String value) {
+        return value.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static String decodeString(byte[] bytes) {
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+}
