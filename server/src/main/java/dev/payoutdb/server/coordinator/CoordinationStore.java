@@ -1,0 +1,32 @@
+package dev.payoutdb.server.coordinator;
+
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.ShardRecord;
+import java.util.function.Consumer;
+
+/**
+ * The replicated store behind one coordinator. Methods are called on the coordinator's event loop and do not block.
+ * A callback runs at most once, on any thread. Without a quorum it may never run, and the change may still take effect.
+ */
+public interface CoordinationStore {
+    /**
+     * Atomically stores {@code record} if the shard's stored epoch (0 if absent) is less than the record's. The result
+     * is {@code record}, or a committed record whose epoch is at least as great.
+     */
+    void takeEpoch(int shard, ShardRecord record, Consumer<ShardRecord> onResult);
+
+    /** Stores or, if {@code declaration.lost} is false, removes the declaration for its site. */
+    void declareSite(DeclareSite declaration, Runnable onStored);
+
+    /**
+     * Returns all shard records and lost sites, provided that this member is part of a quorum.
+     *
+     * @param throughQuorumWrite whether to complete a new quorum write first, so that the result includes every change
+     *     that completed before this call; otherwise it includes at least those made through this member
+     */
+    void readCluster(boolean throughQuorumWrite, Consumer<CoordinatorReply> onResult);
+
+    /** Returns whether all three members have been in contact and synced at some time since this member started. */
+    boolean isContinuous();
+}

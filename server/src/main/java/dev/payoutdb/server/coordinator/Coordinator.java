@@ -1,0 +1,91 @@
+package dev.payoutdb.server.coordinator;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.runtime.Environment;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers {@link CoordinatorRequest}s from a {@link CoordinationStore}. It keeps no state: a sender repeats a request
+ * until some coordinator replies.
+ */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final Environment environment;
+    private final CoordinationStore store;
+
+    public Coordinator(Environment environment, CoordinationStore store) {
+        this.environment = environment;
+        this.store = store;
+    }
+
+    /** Starts to receive requests. It is called on the event loop. */
+    public void start() {
+        environment.network().setReceiver(this::receiveEnvelope);
+    }
+
+    private void receiveEnvelope(String peer, Envelope envelope) {
+        CoordinatorRequest request = envelope.getCoordinatorRequest();
+        // Sampled before the operation, because what was read before the members were in contact may be rolled back.
+        boolean continuous = store.isContinuous();
+        Consumer<CoordinatorReply> replySender = reply -> environment
+                .loop()
+                .execute(() -> environment
+                        .network()
+                        .send(
+                                peer,
+                                Protos.createReply(envelope)
+                                        .setCoordinatorReply(reply.toBuilder().setContinuous(continuous))
+                                        .build()));
+        int shard = envelope.getShard();
+        switch (request.getOperationCase()) {
+            case TAKE_EPOCH -> takeEpoch(peer, shard, request.getTakeEpoch().getRecord(), replySender);
+            case READ_CLUSTER -> readCluster(shard, request.getReadCluster(), replySender);
+            case DECLARE_SITE -> declareSite(peer, request.getDeclareSite(), replySender);
+            case OPERATION_NOT_SET -> LOG.debug("Ignoring message={} from peer={}", envelope.getMessageCase(), peer);
+        }
+    }
+
+    private void takeEpoch(String peer, int shard, ShardRecord record, Consumer<CoordinatorReply> replySender) {
+        long epoch = record.getGrant().getEpoch();
+        if (shard < 0 || shard >= environment.getTopology().getShardCount() || epoch <= 0) {
+            LOG.warn("Ignoring TakeEpoch from peer={}: shard={} or epoch={} is out of range", peer, shard, epoch);
+            return;
+        }
+        store.takeEpoch(
+                shard,
+                record,
+                stored -> replySender.accept(
+                        CoordinatorReply.newBuilder().putShards(shard, stored).build()));
+    }
+
+    private void readCluster(int shard, ReadCluster request, Consumer<CoordinatorReply> replySender) {
+        store.readCluster(request.getThroughQuorumWrite(), cluster -> {
+            CoordinatorReply.Builder reply = cluster.toBuilder();
+            if (!request.getAllShards()) {
+                reply.clearShards();
+                if (cluster.containsShards(shard)) {
+                    reply.putShards(shard, cluster.getShardsOrThrow(shard));
+                }
+            }
+            replySender.accept(reply.build());
+        });
+    }
+
+    private void declareSite(String peer, DeclareSite declaration, Consumer<CoordinatorReply> replySender) {
+        if (declaration.getSite().isEmpty()) {
+            LOG.warn("Ignoring DeclareSite from peer={}: site is empty", peer);
+            return;
+        }
+        // The declaration is a quorum write, so the read that follows it is current.
+        store.declareSite(declaration, () -> environment.loop().execute(() -> store.readCluster(false, replySender)));
+    }
+}

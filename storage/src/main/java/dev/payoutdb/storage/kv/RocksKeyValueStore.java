@@ -1,0 +1,269 @@
+package dev.payoutdb.storage.kv;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.payoutdb.storage.disk.Directories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+
+/**
+ * A {@link KeyValueStore} on RocksDB. A crash leaves a prefix of whole writes because there is one column family: a
+ * batch goes into one memtable, and memtables enter the manifest oldest first.
+ */
+public final class RocksKeyValueStore implements KeyValueStore {
+    private static final String CURRENT_NAME = "current";
+    private static final String DISCARDED_NAME = "discarded";
+    private static final Comparator<Mutation> KEY_ORDER =
+            (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
+
+    @FunctionalInterface
+    private interface Operation<T extends @Nullable Object> {
+        T run(RocksDB database) throws RocksDBException;
+    }
+
+    private final Path directory;
+    private final RocksOptions options = new RocksOptions();
+    /** Held exclusively to close the database, because a call on a closed native handle would crash the JVM. */
+    private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
+
+    private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+    private @Nullable RocksDB database;
+
+    private RocksKeyValueStore(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Opens the store in {@code directory}, or creates an empty one. One process at a time can open it. */
+    public static RocksKeyValueStore open(Path directory) {
+        try {
+            Directories.createPrivateDirectory(directory);
+            RocksLibrary.loadLibrary(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot prepare the key-value store in directory=" + directory, e);
+        }
+        RocksKeyValueStore store = new RocksKeyValueStore(directory);
+        try {
+            store.openDatabase();
+            return store;
+        } catch (IOException | RocksDBException e) {
+            store.close();
+            throw store.wrapFailure("open", e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return this.<byte @Nullable []>runOperation("read", handle -> handle.get(key));
+    }
+
+    @Override
+    public void write(List<Mutation> mutations) {
+        // The memtable resumes each insertion from the previous one, so sorted keys avoid most of its cache misses.
+        Mutation[] sorted = mutations.toArray(new Mutation[0]);
+        Arrays.sort(sorted, KEY_ORDER);
+        runOperation("write", handle -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                for (Mutation mutation : sorted) {
+                    byte[] value = mutation.value();
+                    if (value == null) {
+                        batch.delete(mutation.key());
+                    } else {
+                        batch.put(mutation.key(), value);
+                    }
+                }
+                handle.write(options.getWriteOptions(), batch);
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public void flush() {
+        runOperation("flush", handle -> {
+            try (FlushOptions flushOptions = new FlushOptions()) {
+                handle.flush(flushOptions.setWaitForFlush(true));
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public List<Row> scan(byte[] startKey, byte[] endKey, int limit) {
+        if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+            return List.of();
+        }
+        return runOperation("scan", handle -> {
+            try (Slice upperBound = new Slice(endKey);
+                    ReadOptions readOptions = new ReadOptions()) {
+                return readRows(handle, readOptions.setIterateUpperBound(upperBound), startKey, limit, Long.MAX_VALUE);
+            }
+        });
+    }
+
+    @Override
+    public Snapshot createSnapshot() {
+        return runOperation("snapshot", handle -> {
+            RocksSnapshot snapshot = new RocksSnapshot(handle.getSnapshot());
+            openSnapshots.add(snapshot);
+            return snapshot;
+        });
+    }
+
+    @Override
+    public void clear(boolean archive) {
+        handleLock.writeLock().lock();
+        try {
+            checkState(database != null, "The key-value store in directory=%s is closed", directory);
+            closeDatabase();
+            // One rename removes all rows, so a crash cannot leave a part of them.
+            Path target = archive ? chooseArchivePath() : directory.resolve(DISCARDED_NAME);
+            Files.move(directory.resolve(CURRENT_NAME), target, StandardCopyOption.ATOMIC_MOVE);
+            Directories.syncDirectory(directory);
+            openDatabase();
+        } catch (IOException | RocksDBException e) {
+            throw wrapFailure("clear", e);
+        } finally {
+            handleLock.writeLock().unlock();
+        }
+    }
+
+    /** Waits for calls in progress, flushes, and releases the open snapshots. Later calls throw. */
+    @Override
+    public void close() {
+        handleLock.writeLock().lock();
+        try {
+            closeDatabase();
+        } catch (RocksDBException e) {
+            throw wrapFailure("close", e);
+        } finally {
+            options.close();
+            handleLock.writeLock().unlock();
+        }
+    }
+
+    private void openDatabase() throws IOException, RocksDBException {
+        Path current = directory.resolve(CURRENT_NAME);
+        Directories.createPrivateDirectory(current);
+        database = RocksDB.open(options.getDatabaseOptions(), current.toString());
+        Path discarded = directory.resolve(DISCARDED_NAME);
+        if (Files.exists(discarded)) {
+            MoreFiles.deleteRecursively(discarded, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void closeDatabase() throws RocksDBException {
+        RocksDB handle = database;
+        if (handle != null) {
+            List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
+            database = null;
+            handle.closeE();
+        }
+    }
+
+    private Path chooseArchivePath() {
+        int number = 1;
+        while (Files.exists(directory.resolve("archive-" + number))) {
+            number++;
+        }
+        return directory.resolve("archive-" + number);
+    }
+
+    private <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
+        handleLock.readLock().lock();
+        try {
+            RocksDB handle = database;
+            if (handle == null) {
+                throw new IllegalStateException("The key-value store in directory=%s is closed".formatted(directory));
+            }
+            return operation.run(handle);
+        } catch (RocksDBException e) {
+            throw wrapFailure(name, e);
+        } finally {
+            handleLock.readLock().unlock();
+        }
+    }
+
+    private static List<Row> readRows(
+            RocksDB handle, ReadOptions readOptions, byte[] startKey, int maxRowCount, long maxBytes)
+            throws RocksDBException {
+        List<Row> rows = new ArrayList<>();
+        try (RocksIterator iterator = handle.newIterator(readOptions)) {
+            long totalBytes = 0;
+            for (iterator.seek(startKey); rows.size() < maxRowCount && iterator.isValid(); iterator.next()) {
+                Row row = new Row(iterator.key(), iterator.value());
+                rows.add(row);
+                totalBytes += row.key().length + row.value().length;
+                if (totalBytes >= maxBytes) {
+                    break;
+                }
+            }
+            // An iterator also becomes invalid on a checksum mismatch, which must not look like the last row.
+            iterator.status();
+        }
+        return rows;
+    }
+
+    private UncheckedIOException wrapFailure(String operationName, Exception cause) {
+        return new UncheckedIOException(
+                "Cannot %s the key-value store in directory=%s: %s"
+                        .formatted(operationName, directory, cause.getMessage()),
+                cause instanceof IOException ioException ? ioException : new IOException(cause));
+    }
+
+    private final class RocksSnapshot implements Snapshot {
+        private final org.rocksdb.Snapshot snapshot;
+
+        RocksSnapshot(org.rocksdb.Snapshot snapshot) {
+            this.snapshot = snapshot;
+        }
+
+        @Override
+        public List<Row> scan(byte[] startKey, int maxBytes) {
+            return runOperation("scan", handle -> {
+                synchronized (this) {
+                    checkState(openSnapshots.contains(this), "The snapshot is closed");
+                    try (ReadOptions readOptions = new ReadOptions()) {
+                        readOptions.setSnapshot(snapshot).setFillCache(false);
+                        return readRows(handle, readOptions, startKey, Integer.MAX_VALUE, maxBytes);
+                    }
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            handleLock.readLock().lock();
+            try {
+                synchronized (this) {
+                    if (openSnapshots.remove(this)) {
+                        requireNonNull(database).releaseSnapshot(snapshot);
+                    }
+                }
+            } finally {
+                handleLock.readLock().unlock();
+            }
+        }
+    }
+}

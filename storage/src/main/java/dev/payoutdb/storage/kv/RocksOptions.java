@@ -1,0 +1,71 @@
+package dev.payoutdb.storage.kv;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.WriteOptions;
+
+/** The native option objects of one store. Memory is bounded by three memtables and the block cache: 104 MiB. */
+final class RocksOptions implements AutoCloseable {
+    private static final long MEMTABLE_BYTES = 24L << 20;
+    private static final long BLOCK_CACHE_BYTES = 32L << 20;
+
+    private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES, 2, false, 0.5);
+    private final BloomFilter bloomFilter = new BloomFilter(10);
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final Options databaseOptions = new Options();
+
+    RocksOptions() {
+        // Indexes and filters count against the cache. They are partitioned, so that a miss loads only 4 KiB.
+        BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
+                .setBlockCache(blockCache)
+                .setFilterPolicy(bloomFilter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        databaseOptions
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tableConfig)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setMaxWriteBufferNumber(3)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxBackgroundJobs(2)
+                .setMaxFileOpeningThreads(1)
+                .setBytesPerSync(1 << 20)
+                // The default preallocates tens of MiB for each store's manifest and unused write-ahead log.
+                .setAllowFAllocate(false)
+                // A failed flush must stay an error, and not be retried in the background.
+                .setMaxBgErrorResumeCount(0)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1 << 20)
+                .setKeepLogFileNum(2);
+    }
+
+    Options getDatabaseOptions() {
+        return databaseOptions;
+    }
+
+    WriteOptions getWriteOptions() {
+        return writeOptions;
+    }
+
+    @Override
+    public void close() {
+        databaseOptions.close();
+        writeOptions.close();
+        bloomFilter.close();
+        blockCache.close();
+    }
+}

@@ -1,0 +1,47 @@
+package dev.payoutdb.storage.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of journal entries. The codes are stored, so they never change. */
+enum EntryType {
+    /** Begins each write. It proves that all earlier bytes of the segment had been fsynced. No payload. */
+    WRITE_START(1),
+    /** Follows the last entry of a segment once the next segment is durable. No payload. */
+    SEGMENT_END(2),
+    /** The payload is a LogChunk. */
+    APPEND(3),
+    /** The payload is another copy of a retained LogChunk: one with its bodies, or one moved out of an old segment. */
+    REPLACE(4),
+    /** The payload is the LogPoint of the new end. */
+    TRUNCATE(5),
+    /** The payload is the LogPoint of the new base. */
+    TRIM(6),
+    /** The payload is the LogPoint of the new base and end. */
+    RESET(7),
+    /** The payload is a LogPoint with the committed position and no epoch. */
+    COMMIT(8),
+    /** The payload is a BytesValue. */
+    METADATA(9);
+
+    private static final List<EntryType> ALL = List.of(values());
+
+    private final byte code;
+
+    EntryType(int code) {
+        this.code = (byte) code;
+    }
+
+    byte getCode() {
+        return code;
+    }
+
+    static @Nullable EntryType findByCode(byte code) {
+        for (EntryType type : ALL) {
+            if (type.code == code) {
+                return type;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.payoutdb.storage.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.runtime.Disk;
+import dev.payoutdb.core.runtime.EventLoop;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A {@link LogStore} on a {@link Disk}. docs/formats.md describes the files. */
+public final class JournalLogStore implements LogStore {
+    /** Bounds the time for which one trim occupies the event loop. */
+    private static final int MAX_MOVED_BYTES_PER_TRIM = 256 << 10;
+
+    private final long segmentBytes;
+    private final SegmentSet segments;
+    private final Journal journal;
+    private final JournalShardLog.Context context;
+    private final Map<Integer, JournalShardLog> logs = new TreeMap<>();
+
+    private JournalLogStore(Disk disk, EventLoop loop, long segmentBytes, SegmentSet segments) {
+        this.segmentBytes = segmentBytes;
+        this.segments = segments;
+        this.journal = new Journal(disk, loop, segmentBytes, segments, this::createCheckpoints);
+        this.context = new JournalShardLog.Context(disk, journal, segments, this::compactOldestSegment);
+    }
+
+    /**
+     * Opens the journal on {@code disk}, or creates an empty one, blocking. All that it then holds is durable.
+     *
+     * @param segmentBytes the size of entries after which a new segment starts
+     * @throws CorruptLogException if fsynced bytes are damaged or a segment is missing
+     * @throws UnsupportedFormatException if a segment has another format version
+     */
+    public static JournalLogStore open(Disk disk, EventLoop loop, long segmentBytes) {
+        checkArgument(segmentBytes > 0, "segmentBytes must be positive, was %s", segmentBytes);
+        SegmentSet segments = new SegmentSet(disk, loop);
+        try {
+            Collection<ShardReplay> replays = new JournalRecovery(disk, segments).replaySegments(loop.nanoTime());
+            JournalLogStore store = new JournalLogStore(disk, loop, segmentBytes, segments);
+            for (ShardReplay replay : replays) {
+                ShardCheckpoint checkpoint = replay.createCheckpoint();
+                store.logs.put(checkpoint.shard(), new JournalShardLog(store.context, checkpoint, replay.buildIndex()));
+            }
+            return store;
+        } catch (RuntimeException e) {
+            segments.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public ShardLog getLog(int shard) {
+        return logs.computeIfAbsent(shard, _ -> {
+            LogPoint base = LogPoint.getDefaultInstance();
+            return new JournalShardLog(context, ShardCheckpoint.createEmpty(shard, base), new ChunkIndex(base));
+        });
+    }
+
+    @Override
+    public void sync(Runnable onDurable) {
+        journal.sync(onDurable);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return journal.getSizeBytes();
+    }
+
+    @Override
+    public void close() {
+        journal.close();
+    }
+
+    private List<ShardCheckpoint> createCheckpoints() {
+        return logs.values().stream().map(JournalShardLog::createCheckpoint).toList();
+    }
+
+    /**
+     * Moves live chunks out of the oldest segment while most of the journal is garbage. Segments are deleted in order,
+     * so a few chunks of an idle shard would otherwise keep all that the other shards write afterwards.
+     */
+    private void compactOldestSegment() {
+        if ((journal.getSizeBytes() - 2 * segments.getLiveBytes()) / 3 <= segmentBytes) {
+            return;
+        }
+        Segment oldest = segments.getOldest();
+        if (oldest.equals(segments.getNewest())) {
+            return;
+        }
+        long addressLimit = segments.getAddressLimit(oldest);
+        long remainingBytes = Math.min(oldest.getLiveBytes(), MAX_MOVED_BYTES_PER_TRIM);
+        for (JournalShardLog log : logs.values()) {
+            remainingBytes -= log.moveChunks(addressLimit, remainingBytes);
+        }
+    }
+}

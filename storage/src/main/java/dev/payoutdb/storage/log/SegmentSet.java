@@ -1,0 +1,89 @@
+package dev.payoutdb.storage.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.runtime.Disk;
+import dev.payoutdb.core.runtime.EventLoop;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The journal's segments in address order: which of their bytes are live, and the deletion of obsolete ones. */
+final class SegmentSet {
+    private final Disk disk;
+    private final EventLoop loop;
+    private final NavigableMap<Long, Segment> segmentsByAddress = new TreeMap<>();
+    private long liveBytes;
+    private long durableAddress;
+    private boolean deleting;
+    /** Written under this object's monitor, which keeps a background deletion from outliving {@link #close}. */
+    private boolean closed;
+
+    SegmentSet(Disk disk, EventLoop loop) {
+        this.disk = disk;
+        this.loop = loop;
+    }
+
+    void addSegment(Segment segment) {
+        segmentsByAddress.put(segment.getStartAddress(), segment);
+    }
+
+    Segment getOldest() {
+        return segmentsByAddress.firstEntry().getValue();
+    }
+
+    Segment getNewest() {
+        return segmentsByAddress.lastEntry().getValue();
+    }
+
+    Segment getSegmentAt(long address) {
+        return requireNonNull(segmentsByAddress.floorEntry(address)).getValue();
+    }
+
+    /** Returns the address at which the next segment starts, or the greatest address for the newest segment. */
+    long getAddressLimit(Segment segment) {
+        Long nextAddress = segmentsByAddress.higherKey(segment.getStartAddress());
+        return nextAddress == null ? Long.MAX_VALUE : nextAddress;
+    }
+
+    long getLiveBytes() {
+        return liveBytes;
+    }
+
+    void retainEntry(long address, int size) {
+        getSegmentAt(address).retainBytes(size);
+        liveBytes += size;
+    }
+
+    void releaseEntry(long address, int size, long changeEndAddress) {
+        getSegmentAt(address).releaseBytes(size, changeEndAddress);
+        liveBytes -= size;
+    }
+
+    /** Deletes obsolete segments in the background, oldest first and one at a time, so that no crash leaves a hole. */
+    void deleteObsoleteSegments(long durableAddress) {
+        this.durableAddress = durableAddress;
+        Segment oldest = getOldest();
+        if (deleting || closed || !oldest.isObsolete(durableAddress) || getAddressLimit(oldest) >= durableAddress) {
+            return;
+        }
+        deleting = true;
+        loop.executeBlocking(() -> deleteFile(oldest), () -> {
+            deleting = false;
+            segmentsByAddress.remove(oldest.getStartAddress());
+            deleteObsoleteSegments(this.durableAddress);
+        });
+    }
+
+    private synchronized void deleteFile(Segment segment) {
+        if (!closed) {
+            segment.closeFile();
+            disk.deleteFile(segment.getFileName());
+            disk.syncDirectory();
+        }
+    }
+
+    synchronized void close() {
+        closed = true;
+        segmentsByAddress.values().forEach(Segment::closeFile);
+    }
+}
