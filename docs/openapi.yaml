@@ -1089,8 +1089,8 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [invalid_request, invalid_token, unauthenticated, forbidden, not_found, method_not_allowed,
-                 request_timeout, idempotency_conflict, token_lost, version_conflict, precondition_failed,
+          enum: [invalid_request, invalid_token, unauthenticated, forbidden, not_found, unknown_path,
+                 method_not_allowed, request_timeout, idempotency_conflict, token_lost, version_conflict, precondition_failed,
                  request_too_large, headers_too_large, internal_error, staleness_budget_exceeded, token_not_reached,
                  overloaded, shard_unavailable]
         detail: {type: string}

@@ -1,0 +1,209 @@
+package dev.payoutdb.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.api.Exchange.Continuation;
+import dev.payoutdb.server.api.JsonValues.ItemWriter;
+import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.ReadOptions;
+import dev.payoutdb.server.router.Response;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.WrittenPayout;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Writes and reads of payouts and accounts. These are the hot paths. */
+final class ClientEndpoints {
+    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+
+    private final Router router;
+    private final ShardMap shardMap;
+    private final PayoutWriter payoutWriter;
+
+    ClientEndpoints(Environment environment, Router router) {
+        this.router = router;
+        this.shardMap = environment.getTopology().getShardMap();
+        this.payoutWriter = new PayoutWriter(shardMap);
+    }
+
+    void createPayout(Exchange exchange) {
+        List<String> keyHeaders = exchange.getRequest().headers().getAll(IDEMPOTENCY_KEY);
+        if (keyHeaders.size() > 1) {
+            throw Problem.createInvalidField("idempotency_key", "is in more than one Idempotency-Key header");
+        }
+        String headerKey = keyHeaders.isEmpty() ? null : Query.decodeUtf8("idempotency_key", keyHeaders.getFirst());
+        BodyReader.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, body -> {
+            PayoutRequest request = JsonBody.readValue(body, parser -> PayoutJson.readRequest(parser, headerKey));
+            router.writePayouts(List.of(request), exchange.getToken(), exchange.createCallback(response -> {
+                exchange.setToken(response.token());
+                WrittenPayout written = Item.from(response.results().getFirst()).getOrThrow();
+                exchange.reply(written.replayed() ? 200 : 201, json -> writeWrittenPayout(json, written));
+            }));
+        });
+    }
+
+    void createPayoutBatch(Exchange exchange) {
+        BodyReader.read(
+                exchange,
+                ApiLimits.MAX_BATCH_BODY_BYTES,
+                body -> JsonBody.readArray(
+                        exchange, body, "payouts", ClientEndpoints::readPayoutItem, items -> write(exchange, items)));
+    }
+
+    private void write(Exchange exchange, List<Item<PayoutRequest>> items) throws IOException {
+        if (items.isEmpty()) {
+            throw Problem.createInvalidField("payouts", "must have at least 1 item");
+        }
+        callBatch(
+                exchange,
+                items,
+                (requests, callback) -> router.writePayouts(requests, exchange.getToken(), callback),
+                this::writeWrittenPayout,
+                true);
+    }
+
+    private static Item<PayoutRequest> readPayoutItem(JsonParser parser) throws IOException {
+        try {
+            return Item.succeed(PayoutJson.readRequest(parser));
+        } catch (InvalidPayoutException e) {
+            return Item.fail(Problem.from(e));
+        }
+    }
+
+    private void writeWrittenPayout(JsonGenerator json, WrittenPayout written) throws IOException {
+        json.writeStartObject();
+        payoutWriter.writeFields(json, written.payout());
+        json.writeBooleanField("replayed", written.replayed());
+        json.writeEndObject();
+    }
+
+    void getPayout(Exchange exchange) throws InvalidPayoutException {
+        String key = exchange.getPathParameter("idempotency_key");
+        PayoutValidator.validateKey("idempotency_key", key);
+        String accountId = exchange.getQuery().getString("account_id");
+        if (accountId != null) {
+            PayoutValidator.validateAccountId("account_id", accountId);
+        }
+        router.readPayout(
+                key,
+                accountId,
+                createReadOptions(exchange),
+                createReadCallback(exchange, payout -> exchange.reply(200, json -> payoutWriter.write(json, payout))));
+    }
+
+    void lookUpPayouts(Exchange exchange) {
+        ReadOptions options = createReadOptions(exchange);
+        Continuation<List<Item<String>>> lookUp = items -> callBatch(
+                exchange,
+                items,
+                (keys, callback) -> router.readPayouts(keys, options, callback),
+                payoutWriter::write,
+                false);
+        BodyReader.read(
+                exchange,
+                ApiLimits.MAX_BATCH_BODY_BYTES,
+                body -> JsonBody.readArray(exchange, body, "idempotency_keys", ClientEndpoints::readKeyItem, lookUp));
+    }
+
+    private static Item<String> readKeyItem(JsonParser parser) throws IOException {
+        if (parser.currentToken() != JsonToken.VALUE_STRING) {
+            throw Problem.createInvalidField("idempotency_keys", "must contain only strings");
+        }
+        String key = parser.getText();
+        try {
+            PayoutValidator.validateKey("idempotency_key", key);
+            return Item.succeed(key);
+        } catch (InvalidPayoutException e) {
+            return Item.fail(Problem.from(e));
+        }
+    }
+
+    /** Passes the valid items to {@code call}, and replies with its results among the problems of the others. */
+    private static <T, R> void callBatch(
+            Exchange exchange,
+            List<Item<T>> items,
+            BiConsumer<List<T>, Consumer<BatchResponse<R>>> call,
+            ItemWriter<R> writer,
+            boolean isWrite)
+            throws IOException {
+        exchange.reserveItems(items.size());
+        List<T> values = Item.getValues(items);
+        if (values.isEmpty()) {
+            Item.replyResults(exchange, Item.<T, R>mergeResults(items, List.of()), writer, isWrite);
+            return;
+        }
+        call.accept(values, exchange.createCallback(response -> {
+            exchange.setToken(response.token());
+            exchange.setServedBy(isWrite ? "" : response.servedBy());
+            Item.replyResults(exchange, Item.mergeResults(items, response.results()), writer, isWrite);
+        }));
+    }
+
+    void getAccount(Exchange exchange) throws InvalidPayoutException {
+        String accountId = getAccountId(exchange);
+        router.readAccount(
+                accountId,
+                createReadOptions(exchange),
+                createReadCallback(
+                        exchange,
+                        account -> exchange.replyObject(json -> {
+                            json.writeStringField("account_id", accountId);
+                            json.writeNumberField("shard", shardMap.getAccountShard(accountId));
+                            json.writeNumberField("payout_count", account.getPayoutCount());
+                            JsonValues.writeArray(json, "totals", account.getTotalsList(), JsonValues::writeTotal);
+                        })));
+    }
+
+    void listAccountPayouts(Exchange exchange) throws InvalidPayoutException {
+        String accountId = getAccountId(exchange);
+        String listName = "account " + accountId;
+        int limit = exchange.getQuery().getLimit();
+        exchange.reserveItems(limit);
+        router.listAccountPayouts(
+                accountId,
+                Cursors.decode(listName, exchange.getQuery()),
+                limit,
+                createReadOptions(exchange),
+                createReadCallback(exchange, page -> {
+                    String nextKey = page.nextCursor();
+                    String nextCursor = nextKey == null ? null : Cursors.encode(listName, nextKey);
+                    exchange.replyArray(
+                            "data",
+                            page.payouts(),
+                            payoutWriter::write,
+                            json -> json.writeStringField("next_cursor", nextCursor));
+                }));
+    }
+
+    private static String getAccountId(Exchange exchange) throws InvalidPayoutException {
+        String accountId = exchange.getPathParameter("account_id");
+        PayoutValidator.validateAccountId("account_id", accountId);
+        return accountId;
+    }
+
+    private static ReadOptions createReadOptions(Exchange exchange) {
+        return new ReadOptions(exchange.getToken(), exchange.getQuery().getMaxStalenessMs());
+    }
+
+    private static <T> Consumer<Response<T>> createReadCallback(Exchange exchange, Continuation<T> continuation) {
+        return exchange.createCallback(response -> {
+            exchange.setToken(response.token());
+            exchange.setServedBy(response.servedBy());
+            switch (response.result()) {
+                case Result.Success<T>(T value) -> continuation.accept(value);
+                case Result.Failure<T> failure -> exchange.fail(Problem.from(failure.error()));
+            }
+        });
+    }
+}

@@ -1,0 +1,354 @@
+package dev.payoutdb.server.api;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.server.api.JsonValues.Content;
+import dev.payoutdb.server.api.JsonValues.ItemWriter;
+import io.netty.util.AsciiString;
+import io.vertx.core.AsyncResult;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request and its reply. Every step of a handler runs through {@link #run}, so that each exchange ends with exactly
+ * one reply and releases its part of the buffer budget. All methods are called on the event loop.
+ */
+final class Exchange {
+    static final AsciiString SESSION_TOKEN = AsciiString.cached("Session-Token");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+    private static final AsciiString SERVED_BY = AsciiString.cached("Served-By");
+    private static final AsciiString JSON = AsciiString.cached("application/json");
+    private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
+
+    private final HttpServerRequest request;
+    private final Environment environment;
+    private final BufferBudget budget;
+    private final @Nullable Route route;
+    private final IntConsumer statusListener;
+
+    private @Nullable Credential credential;
+    private SessionToken token;
+    /** The header as it was sent, until it is decoded. Echoing it keeps a client from losing its session unnoticed. */
+    private @Nullable String undecodedToken;
+
+    private Query query = Query.EMPTY;
+    private String servedBy = "";
+    private long reservedBytes;
+    private @Nullable Cancellable bufferTimeout;
+    private boolean replying;
+    private boolean finished;
+
+    /** One step of a handler. An {@link IOException} means that the request's JSON is malformed. */
+    @FunctionalInterface
+    interface Step {
+        void run() throws IOException, InvalidPayoutException;
+    }
+
+    /** A step that continues with a value. */
+    @FunctionalInterface
+    interface Continuation<T> {
+        void accept(T value) throws IOException, InvalidPayoutException;
+    }
+
+    Exchange(
+            HttpServerRequest request,
+            Environment environment,
+            BufferBudget budget,
+            @Nullable Route route,
+            SessionToken emptyToken,
+            IntConsumer statusListener) {
+        this.request = request;
+        this.environment = environment;
+        this.budget = budget;
+        this.route = route;
+        this.statusListener = statusListener;
+        this.token = emptyToken;
+        List<String> tokens = request.headers().getAll(SESSION_TOKEN);
+        String header = tokens.size() == 1 ? tokens.getFirst() : String.join(",", tokens);
+        this.undecodedToken = header.isEmpty() ? null : header;
+    }
+
+    /** Records what the checks before the handler have established. */
+    void admit(Credential admittedCredential, Query parsedQuery) {
+        credential = admittedCredential;
+        query = parsedQuery;
+    }
+
+    HttpServerRequest getRequest() {
+        return request;
+    }
+
+    Credential getCredential() {
+        return requireNonNull(credential);
+    }
+
+    Query getQuery() {
+        return query;
+    }
+
+    /** Returns the decoded path parameter, which is called {@code name} in errors. */
+    String getPathParameter(String name) {
+        return Query.decodePercent(name, requireNonNull(route).extractParameter(request.path()));
+    }
+
+    @Nullable
+    String getUndecodedToken() {
+        return undecodedToken;
+    }
+
+    SessionToken getToken() {
+        return token;
+    }
+
+    void setToken(SessionToken newToken) {
+        token = newToken;
+        undecodedToken = null;
+    }
+
+    void setServedBy(String nodeName) {
+        servedBy = nodeName;
+    }
+
+    boolean isReplying() {
+        return replying;
+    }
+
+    /** Reserves heap until the exchange ends, or throws {@code overloaded}. */
+    void reserve(long bytes) {
+        if (!budget.tryReserve(bytes)) {
+            throw new Problem(
+                    ProblemCode.OVERLOADED,
+                    "The router has no buffer space for this request now. Retry later, or send a smaller one.");
+        }
+        reservedBytes += bytes;
+        if (bufferTimeout == null) {
+            bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expire);
+        }
+    }
+
+    /** Reserves heap for a reply of {@code itemCount} items. */
+    void reserveItems(int itemCount) {
+        if (itemCount > ApiLimits.DEFAULT_PAGE_SIZE) {
+            reserve((long) itemCount * BufferBudget.BYTES_PER_ITEM);
+        }
+    }
+
+    private void expire() {
+        if (!request.isEnded()) {
+            fail(new Problem(
+                    ProblemCode.REQUEST_TIMEOUT,
+                    "The body did not arrive within " + ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS + " ms."));
+        }
+        request.connection().close();
+    }
+
+    /** Runs {@code step}, and replies with a problem if it throws. */
+    void run(Step step) {
+        try {
+            step.run();
+        } catch (Problem problem) {
+            fail(problem);
+        } catch (InvalidPayoutException e) {
+            fail(Problem.from(e));
+        } catch (IOException e) {
+            fail(JsonBody.createSyntaxProblem(e));
+        } catch (RuntimeException e) {
+            failUnexpectedly(e);
+        }
+    }
+
+    /** Runs {@code step} after the event loop has served other requests. */
+    void runLater(Step step) {
+        environment.loop().schedule(0, () -> run(step));
+    }
+
+    /** Returns a callback that runs {@code continuation} as a step. */
+    <T> Consumer<T> createCallback(Continuation<T> continuation) {
+        return value -> run(() -> continuation.accept(value));
+    }
+
+    /** Continues with the result of {@code future}, or replies with its failure. */
+    <T> void continueAfter(Future<T> future, Continuation<T> continuation) {
+        future.onComplete(result -> {
+            if (result.succeeded()) {
+                run(() -> continuation.accept(result.result()));
+            } else if (result.cause() instanceof Problem problem) {
+                fail(problem);
+            } else {
+                failUnexpectedly(result.cause());
+            }
+        });
+    }
+
+    private void failUnexpectedly(Throwable cause) {
+        LOG.error("Failed to handle {} {}", request.method(), route == null ? "" : route.getPath(), cause);
+        fail(new Problem(ProblemCode.INTERNAL_ERROR, "The router failed. Its log has the cause.").markOutcomeUnknown());
+    }
+
+    void fail(Problem problem) {
+        if (replying) {
+            if (!finished) {
+                // A truncated chunked body tells the client that the reply is incomplete.
+                request.connection().close();
+                finish();
+            }
+            return;
+        }
+        HttpServerResponse response = request.response();
+        int status = problem.getCode().getStatus();
+        if (problem.isRefusal()) {
+            long delayMs = problem.getRetryAfterMs() > 0
+                    ? problem.getRetryAfterMs()
+                    : environment.random().nextLong(1_000, 3_000);
+            response.putHeader(HttpHeaders.RETRY_AFTER, Long.toString(Math.ceilDiv(delayMs, 1_000)));
+        } else if (status == 401) {
+            response.putHeader("WWW-Authenticate", "Bearer");
+        }
+        boolean failedWrite = route != null && route.getAccess().isWrite();
+        send(status, PROBLEM_JSON, serialize(json -> problem.write(json, failedWrite)));
+    }
+
+    void reply(int status, Content content) {
+        send(status, JSON, serialize(content));
+    }
+
+    /** Replies 200 with an object that has {@code fields}. */
+    void replyObject(Content fields) {
+        reply(200, json -> {
+            json.writeStartObject();
+            fields.write(json);
+            json.writeEndObject();
+        });
+    }
+
+    /** Replies 200 with an object that has the array {@code name}, and then {@code otherFields}. */
+    <T> void replyArray(String name, List<T> items, ItemWriter<T> writer, Content otherFields) throws IOException {
+        if (items.size() <= ApiLimits.SLICE_ITEM_COUNT) {
+            replyObject(json -> {
+                JsonValues.writeArray(json, name, items, writer);
+                otherFields.write(json);
+            });
+            return;
+        }
+        prepareResponse(200, JSON).setChunked(true);
+        BufferOutput output = new BufferOutput();
+        JsonGenerator json = PayoutJson.FACTORY.createGenerator(output);
+        json.writeStartObject();
+        json.writeArrayFieldStart(name);
+        writeSlice(json, output, items.iterator(), writer, otherFields);
+    }
+
+    /** Writes one slice, and the next when the socket has taken it, so that a slow client costs one slice of heap. */
+    private <T> void writeSlice(
+            JsonGenerator json, BufferOutput output, Iterator<T> items, ItemWriter<T> writer, Content otherFields)
+            throws IOException {
+        for (int count = 0; count < ApiLimits.SLICE_ITEM_COUNT && items.hasNext(); count++) {
+            writer.write(json, items.next());
+        }
+        if (!items.hasNext()) {
+            json.writeEndArray();
+            otherFields.write(json);
+            json.writeEndObject();
+            json.close();
+            request.response().end(output.takeBuffer());
+            finish();
+            return;
+        }
+        json.flush();
+        request.response().write(output.takeBuffer()).onComplete((AsyncResult<Void> result) -> {
+            if (result.succeeded()) {
+                runLater(() -> writeSlice(json, output, items, writer, otherFields));
+            } else {
+                finish();
+            }
+        });
+    }
+
+    void send(int status, CharSequence contentType, Buffer body) {
+        boolean bodyWithheld =
+                !request.isEnded() && status >= 400 && request.headers().contains(HttpHeaders.EXPECT);
+        Future<Void> written = prepareResponse(status, contentType).end(body);
+        if (bodyWithheld) {
+            // The client may or may not send the body now, so the start of its next request is ambiguous.
+            written.onComplete(_ -> request.connection().close());
+        }
+        finish();
+    }
+
+    private HttpServerResponse prepareResponse(int status, CharSequence contentType) {
+        checkState(!replying, "The exchange already has a reply");
+        replying = true;
+        HttpServerResponse response = request.response()
+                .setStatusCode(status)
+                .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
+                .putHeader(SESSION_TOKEN, undecodedToken == null ? token.encode() : undecodedToken);
+        return servedBy.isEmpty() ? response : response.putHeader(SERVED_BY, servedBy);
+    }
+
+    private void finish() {
+        if (finished) {
+            return;
+        }
+        finished = true;
+        if (bufferTimeout != null) {
+            bufferTimeout.cancel();
+            budget.release(reservedBytes);
+        }
+        statusListener.accept(request.response().getStatusCode());
+    }
+
+    private static Buffer serialize(Content content) {
+        BufferOutput output = new BufferOutput();
+        try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(output)) {
+            content.write(json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.takeBuffer();
+    }
+
+    /** Collects a generator's output in Vert.x buffers. */
+    private static final class BufferOutput extends OutputStream {
+        private @Nullable Buffer buffer;
+
+        @Override
+        public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            if (buffer == null) {
+                buffer = Buffer.buffer(length);
+            }
+            buffer.appendBytes(bytes, offset, length);
+        }
+
+        Buffer takeBuffer() {
+            Buffer taken = requireNonNull(buffer);
+            buffer = null;
+            return taken;
+        }
+    }
+}
