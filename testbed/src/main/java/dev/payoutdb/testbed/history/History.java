@@ -1,0 +1,217 @@
+package dev.payoutdb.testbed.history;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.testbed.history.ApiModel.Commit;
+import dev.payoutdb.testbed.history.ApiModel.Payout;
+import dev.payoutdb.testbed.history.ApiModel.Request;
+import dev.payoutdb.testbed.history.Violations.Violation;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * What the clients of one process sent and received: every write, and a bounded sample of the reads. A reply that
+ * contradicts its own request is recorded as a violation at once. Thread-safe.
+ */
+public final class History {
+    public static final int MAX_OBSERVATIONS = 2_000_000;
+
+    private static final int FILE_VERSION = 1;
+
+    private final KeySpace keySpace;
+    private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private final long originNanos = System.nanoTime();
+    private final PayoutTable payouts = new PayoutTable();
+    private final List<Observation> observations = new ArrayList<>();
+    private final List<Promotion> promotions = new CopyOnWriteArrayList<>();
+    private final List<DeliveryFault> deliveryFaults = new CopyOnWriteArrayList<>();
+    private final Violations violations = new Violations();
+
+    /** The client saw at {@code seenMicros} that {@code shard} has a primary in {@code epoch}. */
+    record Promotion(int shard, long epoch, long seenMicros) {}
+
+    /** An interval in which an injected fault could delay a request between a gateway and the provider. */
+    record DeliveryFault(long startMicros, long endMicros) {}
+
+    private record Events(
+            List<Observation> observations,
+            List<Promotion> promotions,
+            List<DeliveryFault> deliveryFaults,
+            List<Violation> violations) {}
+
+    public History(KeySpace keySpace) {
+        this.keySpace = keySpace;
+    }
+
+    /** Returns the time on a monotonic clock that started at the wall clock's microseconds since the Unix epoch. */
+    public long getTimeMicros() {
+        return originMicros + (System.nanoTime() - originNanos) / 1000;
+    }
+
+    public KeySpace getKeySpace() {
+        return keySpace;
+    }
+
+    /** Defines one unsent payout for each of {@code accounts}, with consecutive indexes. Returns the first index. */
+    public int addPayouts(int... accounts) {
+        return payouts.addRows(accounts);
+    }
+
+    public int getPayoutCount() {
+        return payouts.getSize();
+    }
+
+    public int getAccount(int index) {
+        return payouts.getAccount(index);
+    }
+
+    public Request getRequest(int index) {
+        return keySpace.createRequest(index, payouts.getAccount(index));
+    }
+
+    public boolean isAcknowledged(int index) {
+        return payouts.getAcknowledgedMicros(index) != PayoutTable.NEVER;
+    }
+
+    public boolean isAcknowledgedBefore(int index, long timeMicros) {
+        return payouts.getAcknowledgedMicros(index) < timeMicros;
+    }
+
+    public boolean isSent(int index) {
+        return payouts.getFirstSentMicros(index) != PayoutTable.NEVER;
+    }
+
+    /** Returns the index of {@code key}, or -1 if this history does not define it. */
+    public int findIndex(String key) {
+        int index = keySpace.parseIndex(key);
+        return index < payouts.getSize() ? index : -1;
+    }
+
+    /** Must be called before the first byte of each attempt is written. */
+    public void recordAttempt(int index, long nowMicros) {
+        payouts.addAttempt(index, nowMicros);
+    }
+
+    public void recordNotCommitted(int index) {
+        payouts.addOpenAttempts(index, -1);
+    }
+
+    public void recordAcknowledgement(int index, Payout payout, long nowMicros) {
+        verifyContent(index, payout);
+        Commit firstCommit = payouts.acknowledge(index, payout.commit(), nowMicros);
+        if (!firstCommit.equals(payout.commit())) {
+            violations.add(Promise.P1, "two acknowledgements name different commits", firstCommit + " then " + payout);
+        }
+        if (!payout.replayed() && !payouts.markCreated(index)) {
+            violations.add(Promise.API, "a key was created twice", payout.toString());
+        }
+    }
+
+    /** Records a violation unless {@code payout} has the content that was sent for {@code index}. */
+    public void verifyContent(int index, Payout payout) {
+        verifyContent(index, payout, violations);
+    }
+
+    void verifyContent(int index, Payout payout, Violations target) {
+        Request expected = getRequest(index);
+        if (!KeySpace.matchesContent(expected, payout, true)
+                || (payout.destination() == null) != payout.isUnresolved()) {
+            target.add(Promise.P1, "a payout differs from its request", "expected " + expected + ", was " + payout);
+        }
+    }
+
+    public void recordViolation(Promise promise, String rule, String evidence) {
+        violations.add(promise, rule, evidence);
+    }
+
+    /** Ignores observations beyond {@link #MAX_OBSERVATIONS}. The checks are sound on any subset. */
+    public void recordObservation(Observation observation) {
+        synchronized (observations) {
+            if (observations.size() < MAX_OBSERVATIONS) {
+                observations.add(observation);
+            }
+        }
+    }
+
+    public void recordPromotion(int shard, long epoch, long seenMicros) {
+        promotions.add(new Promotion(shard, epoch, seenMicros));
+    }
+
+    /** Declares that a gateway or the provider was paused, cut off or holding requests in this interval. */
+    public void recordDeliveryFault(long startMicros, long endMicros) {
+        deliveryFaults.add(new DeliveryFault(startMicros, endMicros));
+    }
+
+    PayoutTable getPayouts() {
+        return payouts;
+    }
+
+    List<Observation> getObservations() {
+        synchronized (observations) {
+            return List.copyOf(observations);
+        }
+    }
+
+    List<Promotion> getPromotions() {
+        return promotions;
+    }
+
+    List<DeliveryFault> getDeliveryFaults() {
+        return deliveryFaults;
+    }
+
+    List<Violation> getViolations() {
+        return violations.toList();
+    }
+
+    public void write(Path file) throws IOException {
+        try (DataOutputStream output = new DataOutputStream(new FastGzipStream(file))) {
+            output.writeInt(FILE_VERSION);
+            output.writeLong(keySpace.seed());
+            output.writeLong(keySpace.idOffset());
+            payouts.write(output);
+            ApiModel.JSON
+                    .writer()
+                    .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                    .writeValue(
+                            (OutputStream) output,
+                            new Events(getObservations(), promotions, deliveryFaults, getViolations()));
+        }
+    }
+
+    /** Reads a history to check it, or to continue it on the machine that wrote it. */
+    public static History read(Path file) throws IOException {
+        try (DataInputStream input = new DataInputStream(new GZIPInputStream(Files.newInputStream(file), 1 << 16))) {
+            int version = input.readInt();
+            if (version != FILE_VERSION) {
+                throw new IOException("file=%s has version=%d, expected %d".formatted(file, version, FILE_VERSION));
+            }
+            History history = new History(new KeySpace(input.readLong(), input.readLong()));
+            history.payouts.read(input);
+            Events events = ApiModel.JSON.readValue((InputStream) input, Events.class);
+            events.observations().forEach(history::recordObservation);
+            history.promotions.addAll(events.promotions());
+            history.deliveryFaults.addAll(events.deliveryFaults());
+            events.violations().forEach(history.violations::add);
+            return history;
+        }
+    }
+
+    private static final class FastGzipStream extends GZIPOutputStream {
+        FastGzipStream(Path file) throws IOException {
+            super(Files.newOutputStream(file), 1 << 16);
+            def.setLevel(1);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.payoutdb.testbed.history;
+
+import com.google.common.primitives.Longs;
+import dev.payoutdb.testbed.history.ApiModel.Content;
+import dev.payoutdb.testbed.history.ApiModel.Destination;
+import dev.payoutdb.testbed.history.ApiModel.Request;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Derives a payout's key and content from its index, so that a history need not store them.
+ *
+ * @param idOffset added to each index; generators that share a seed use offsets at least 2^31 apart
+ */
+public record KeySpace(long seed, long idOffset) {
+    private static final List<String> CURRENCIES = List.of("USD", "USD", "USD", "USD", "USD", "USD", "EUR", "JPY");
+
+    public static String formatAccountId(int account) {
+        return "w" + account;
+    }
+
+    public String formatKey(int index) {
+        return "run" + seed + "-" + (idOffset + index);
+    }
+
+    /** Returns the index of {@code key}, or -1 if it is not in this key space. */
+    public int parseIndex(String key) {
+        Long id = Longs.tryParse(key.substring(key.lastIndexOf('-') + 1));
+        if (id == null || id < idOffset || id - idOffset > Integer.MAX_VALUE) {
+            return -1;
+        }
+        int index = (int) (id - idOffset);
+        return formatKey(index).equals(key) ? index : -1;
+    }
+
+    public Request createRequest(int index, int account) {
+        SplittableRandom random = new SplittableRandom(seed * 0x2545F4914F6CDD1DL + idOffset + index);
+        return new Request(
+                formatKey(index),
+                formatAccountId(account),
+                random.nextLong(100, 1_000_000),
+                CURRENCIES.get(random.nextInt(CURRENCIES.size())),
+                new Destination(
+                        "011000015",
+                        Long.toString(random.nextLong(100_000_000_000L, 1_000_000_000_000L)),
+                        "Zoë Worker " + account),
+                "Salary " + random.nextInt(1_000_000));
+    }
+
+    /**
+     * Returns whether {@code actual} has the content of {@code expected}. An absent destination matches, because an
+     * unresolved payout has none; the caller decides whether it may be absent.
+     *
+     * @param masked whether {@code actual} must show only the last four digits of the account number
+     */
+    static boolean matchesContent(Request expected, Content actual, boolean masked) {
+        if (!expected.idempotencyKey().equals(actual.idempotencyKey())
+                || !expected.accountId().equals(actual.accountId())
+                || expected.amountMinor() != actual.amountMinor()
+                || !expected.currency().equals(actual.currency())) {
+            return false;
+        }
+        Destination destination = actual.destination();
+        if (destination == null) {
+            return true;
+        }
+        String number = expected.destination().accountNumber();
+        boolean numberMatches = masked
+                ? destination.accountNumber().endsWith(number.substring(number.length() - 4))
+                        && destination
+                                        .accountNumber()
+                                        .chars()
+                                        .filter(Character::isDigit)
+                                        .count()
+                                == 4
+                : destination.accountNumber().equals(number);
+        return numberMatches
+                && expected.destination().routingNumber().equals(destination.routingNumber())
+                && expected.destination().holderName().equals(destination.holderName())
+                && expected.reference().equals(actual.reference());
+    }
+}

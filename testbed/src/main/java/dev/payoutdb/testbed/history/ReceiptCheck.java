@@ -1,0 +1,99 @@
+package dev.payoutdb.testbed.history;
+
+import com.google.common.hash.Hashing;
+import dev.payoutdb.testbed.history.ApiModel.Receipt;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** P2, and the agreement of the stored states with the provider's log. The log is read after the lookups. */
+final class ReceiptCheck {
+    private final CheckContext context;
+    private final FenceCheck fenceCheck;
+    private final Map<StoredPayouts, BitSet> arrivals = new HashMap<>();
+    private final LongSet foreignKeyHashes = new LongOpenHashSet();
+    private final Histogram latencyMicros = new Histogram(3);
+
+    ReceiptCheck(CheckContext context, FenceCheck fenceCheck) {
+        this.context = context;
+        this.fenceCheck = fenceCheck;
+    }
+
+    LatencySummary checkReceipts(ClusterView view) {
+        view.forEachReceipt(this::checkReceipt);
+        for (StoredPayouts store : context.getStores()) {
+            BitSet arrived = getArrivals(store);
+            for (int index = arrived.nextClearBit(0);
+                    index < store.getSize();
+                    index = arrived.nextClearBit(index + 1)) {
+                if (ApiModel.isFinalState(store.getState(index)) || store.isReconstructed(index)) {
+                    context.report(
+                            Promise.API,
+                            "a paid, declined or reconstructed payout has no receipt",
+                            store.describe(index));
+                }
+            }
+        }
+        return LatencySummary.fromMicros(latencyMicros);
+    }
+
+    private void checkReceipt(Receipt receipt) {
+        context.addCount(Tally.RECEIPTS, 1);
+        CheckContext.Reference reference = context.resolveKey(receipt.idempotencyKey(), "the provider's log")
+                .orElse(null);
+        if (reference == null) {
+            if (!foreignKeyHashes.add(Hashing.murmur3_128()
+                    .hashString(receipt.idempotencyKey(), StandardCharsets.UTF_8)
+                    .asLong())) {
+                context.report(Promise.P2, "a key arrived at the provider again", receipt);
+            }
+            return;
+        }
+        StoredPayouts store = reference.store();
+        int index = reference.index();
+        if (receipt.destination() == null
+                || !KeySpace.matchesContent(store.getHistory().getRequest(index), receipt, false)) {
+            context.report(
+                    Promise.P1,
+                    "a receipt differs from its request",
+                    "expected " + store.getHistory().getRequest(index) + ", was " + receipt);
+        }
+        if (getArrivals(store).get(index)) {
+            context.report(Promise.P2, "a key arrived at the provider again", store.describe(index) + ": " + receipt);
+            return;
+        }
+        getArrivals(store).set(index);
+        if (!store.isStored(index)) {
+            context.report(Promise.P1, "a receipt has no payout", receipt);
+            return;
+        }
+        compareState(store, index, receipt);
+        long receivedMicros = ApiModel.parseMicros(receipt.receivedAt());
+        fenceCheck.checkArrival(store, index, receipt, receivedMicros);
+        long sentMicros = store.getHistory().getPayouts().getFirstSentMicros(index);
+        if (sentMicros >= context.getOptions().latencyStartMicros()) {
+            latencyMicros.recordValue(Math.max(0, receivedMicros - sentMicros));
+        }
+    }
+
+    private BitSet getArrivals(StoredPayouts store) {
+        return arrivals.computeIfAbsent(store, _ -> new BitSet());
+    }
+
+    private void compareState(StoredPayouts store, int index, Receipt receipt) {
+        String state = store.getState(index);
+        if (ApiModel.isFinalState(state)
+                && !(state.equals(receipt.result()) && store.matchesReceiptId(index, receipt.receiptId()))) {
+            context.report(
+                    Promise.API,
+                    "a payout's state or receipt_id differs from its receipt",
+                    store.describe(index) + ": " + receipt);
+        } else if (!ApiModel.isFinalState(state) || store.isUnresolved(index)) {
+            context.addCount(Tally.UNSETTLED_WITH_RECEIPT, 1);
+        }
+    }
+}

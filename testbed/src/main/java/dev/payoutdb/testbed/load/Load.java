@@ -1,0 +1,59 @@
+package dev.payoutdb.testbed.load;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A running open-loop load. */
+public final class Load {
+    private final LoadGenerator generator;
+    private final LoadStatistics statistics;
+    private final List<LoadDriver> drivers;
+    private final CompletableFuture<Void> drained;
+    private final ScheduledFuture<?> sampling;
+    private final long startMicros;
+    private final long endMicros;
+
+    Load(LoadGenerator generator, LoadProfile profile, LoadStatistics statistics, List<LoadDriver> drivers) {
+        this.generator = generator;
+        this.statistics = statistics;
+        this.drivers = drivers;
+        this.startMicros = generator.getHistory().getTimeMicros();
+        this.endMicros = startMicros + profile.duration.toNanos() / 1000;
+        this.sampling = generator.getScheduler().scheduleAtFixedRate(this::closeInterval, 1, 1, TimeUnit.SECONDS);
+        this.drained = CompletableFuture.allOf(drivers.stream()
+                .map(driver -> driver.start(startMicros, 1.0 / drivers.size()))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** Returns the start time on the history's clock. */
+    public long getStartMicros() {
+        return startMicros;
+    }
+
+    /** Returns the seconds that have been completed. */
+    public LoadResult getResult() {
+        return statistics.getResult();
+    }
+
+    /** Waits for the end of the profile's duration, and then stops. */
+    public LoadResult awaitEnd() {
+        generator.sleepUntil(endMicros);
+        return stop();
+    }
+
+    /** Starts no more requests, and waits for those in flight and their retries. */
+    public LoadResult stop() {
+        drivers.forEach(LoadDriver::stop);
+        generator.awaitCompletion(drained);
+        if (sampling.cancel(false)) {
+            closeInterval();
+        }
+        return getResult();
+    }
+
+    private void closeInterval() {
+        statistics.closeInterval(generator.getObserver().getMaxStalenessMs());
+    }
+}

@@ -1,0 +1,249 @@
+package dev.payoutdb.testbed.load;
+
+import dev.payoutdb.testbed.history.ApiModel.Request;
+import dev.payoutdb.testbed.history.History;
+import dev.payoutdb.testbed.history.KeySpace;
+import dev.payoutdb.testbed.history.Observation;
+import dev.payoutdb.testbed.history.Promise;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Starts one worker's share of a load on schedule, whether or not earlier requests have been answered. */
+final class LoadDriver {
+    private static final long MIN_TIMER_MICROS = 100;
+    private static final long MAX_TIMER_MICROS = 100_000;
+    private static final int MAX_ARRIVALS_PER_TURN = 200;
+    private static final int MAX_IN_FLIGHT_PER_KIND = 10_000;
+    private static final AtomicLong NEXT_SESSION_ID = new AtomicLong(System.currentTimeMillis() << 20);
+
+    private final Traffic traffic;
+    private final LoadProfile profile;
+    private final History history;
+    private final LoadStatistics statistics;
+    private final TargetSelector selector;
+    private final double recordedFraction;
+    private final Deque<Session> idleSessions = new ArrayDeque<>();
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private long endMicros;
+    private boolean ended;
+    private int writesInFlight;
+    private int readsInFlight;
+
+    LoadDriver(Traffic traffic) {
+        this.traffic = traffic;
+        this.profile = traffic.profile();
+        this.history = traffic.history();
+        this.statistics = traffic.statistics();
+        this.selector = new TargetSelector(traffic);
+        this.recordedFraction = computeRecordedFraction(profile);
+    }
+
+    /** Spreads the history's capacity over the whole duration, and leaves a margin for other loads. */
+    private static double computeRecordedFraction(LoadProfile profile) {
+        double totalWeight = profile.readWeights.values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+        double observationsPerRead = 1
+                + (profile.readWeights.getOrDefault(LoadProfile.ReadKind.LOOKUP, 0) * (double) profile.lookupSize
+                                + profile.readWeights.getOrDefault(LoadProfile.ReadKind.LIST, 0)
+                                        * ReadOperation.LIST_LIMIT)
+                        / totalWeight;
+        double observationsPerSecond =
+                profile.readsPerSecond * observationsPerRead + profile.payoutsPerSecond * (1 + profile.replayRatio);
+        return 0.8 * History.MAX_OBSERVATIONS / (observationsPerSecond * profile.duration.toMillis() / 1000);
+    }
+
+    /** Offers {@code share} of the profile's rates. The result completes when the last request has finished. */
+    CompletableFuture<Void> start(long startMicros, double share) {
+        traffic.worker().execute(() -> {
+            endMicros = startMicros + profile.duration.toNanos() / 1000;
+            double singleRate = share * profile.payoutsPerSecond * (1 - profile.batchFraction);
+            double batchRate = share * profile.payoutsPerSecond * profile.batchFraction / profile.batchSize;
+            startArrivals(startMicros, singleRate, time -> submitPayouts(time, false));
+            startArrivals(startMicros, batchRate, time -> submitPayouts(time, true));
+            startArrivals(startMicros, singleRate * profile.replayRatio, _ -> submitReplays(false));
+            startArrivals(startMicros, batchRate * profile.replayRatio, _ -> submitReplays(true));
+            startArrivals(startMicros, share * profile.payoutsPerSecond * profile.conflictRatio, _ -> submitConflict());
+            startArrivals(startMicros, share * profile.readsPerSecond, this::sendRead);
+        });
+        return drained;
+    }
+
+    void stop() {
+        traffic.worker().execute(() -> {
+            ended = true;
+            checkDrained();
+        });
+    }
+
+    private void startArrivals(long startMicros, double ratePerSecond, LongConsumer action) {
+        if (ratePerSecond > 0) {
+            runArrivals(traffic.random().nextExponential() * 1e6 / ratePerSecond, startMicros, ratePerSecond, action);
+        }
+    }
+
+    /** Starts the arrivals that are due. The next is {@code offsetMicros} after {@code startMicros}. */
+    private void runArrivals(double offsetMicros, long startMicros, double ratePerSecond, LongConsumer action) {
+        long nowMicros = history.getTimeMicros();
+        double nextOffsetMicros = offsetMicros;
+        for (int count = 0; count < MAX_ARRIVALS_PER_TURN; count++) {
+            long scheduledMicros = startMicros + (long) nextOffsetMicros;
+            if (ended || scheduledMicros >= endMicros) {
+                return;
+            }
+            if (scheduledMicros > nowMicros) {
+                break;
+            }
+            statistics.recordLatency(Latency.SCHEDULING, nowMicros - scheduledMicros, 1);
+            action.accept(scheduledMicros);
+            nextOffsetMicros += traffic.random().nextExponential() * 1e6 / ratePerSecond;
+        }
+        double resumedOffsetMicros = nextOffsetMicros;
+        long delayMicros = startMicros + (long) nextOffsetMicros - history.getTimeMicros();
+        traffic.worker()
+                .schedule(
+                        Math.clamp(delayMicros, MIN_TIMER_MICROS, MAX_TIMER_MICROS),
+                        () -> runArrivals(resumedOffsetMicros, startMicros, ratePerSecond, action));
+    }
+
+    private void submitPayouts(long scheduledMicros, boolean batch) {
+        int count = batch ? profile.batchSize : 1;
+        statistics.addCount(Metric.PAYOUTS_OFFERED, count);
+        if (!hasCapacity(writesInFlight)) {
+            statistics.addCount(Metric.PAYOUTS_FAILED, count);
+            return;
+        }
+        int firstIndex = history.addPayouts(
+                IntStream.generate(selector::pickPaidAccount).limit(count).toArray());
+        submit(
+                IntStream.range(firstIndex, firstIndex + count).toArray(),
+                batch,
+                (acknowledgedCount, nowMicros) -> {
+                    statistics.addCount(Metric.PAYOUTS_ACKNOWLEDGED, acknowledgedCount);
+                    statistics.recordLatency(Latency.ACKNOWLEDGEMENT, nowMicros - scheduledMicros, acknowledgedCount);
+                },
+                failedCount -> statistics.addCount(Metric.PAYOUTS_FAILED, failedCount));
+    }
+
+    /** Resends recent payouts, also ones whose first request is still in flight. */
+    private void submitReplays(boolean batch) {
+        if (history.getPayoutCount() > 0 && hasCapacity(writesInFlight)) {
+            int[] indexes = IntStream.generate(selector::pickRecentPayout)
+                    .limit(batch ? profile.batchSize : 1)
+                    .distinct()
+                    .filter(history::isSent)
+                    .toArray();
+            if (indexes.length > 0) {
+                submit(
+                        indexes,
+                        batch,
+                        (acknowledgedCount, _) -> statistics.addCount(Metric.REPLAYS, acknowledgedCount),
+                        _ -> {});
+            }
+        }
+    }
+
+    private void submit(
+            int[] indexes, boolean batch, BiConsumer<Integer, Long> onAcknowledged, IntConsumer onFinished) {
+        writesInFlight++;
+        Session session = acquireSession();
+        new WriteOperation(traffic, session, indexes, batch, new WriteOperation.Listener() {
+                    @Override
+                    public void onAcknowledged(int createdCount, int replayedCount, long nowMicros) {
+                        onAcknowledged.accept(createdCount + replayedCount, nowMicros);
+                    }
+
+                    @Override
+                    public void onFinished(int failedCount) {
+                        onFinished.accept(failedCount);
+                        writesInFlight--;
+                        releaseSession(session);
+                    }
+                })
+                .sendAttempt();
+    }
+
+    /** Reuses an acknowledged key with another amount or another account. */
+    private void submitConflict() {
+        int index = history.getPayoutCount() == 0 ? -1 : selector.pickRecentPayout();
+        if (index < 0 || !history.isAcknowledged(index) || !hasCapacity(writesInFlight)) {
+            return;
+        }
+        Request original = history.getRequest(index);
+        boolean otherAccount = traffic.random().nextBoolean();
+        Request request = new Request(
+                original.idempotencyKey(),
+                KeySpace.formatAccountId(history.getAccount(index) + (otherAccount ? 1 : 0)),
+                original.amountMinor() + (otherAccount ? 0 : 1),
+                original.currency(),
+                original.destination(),
+                original.reference());
+        writesInFlight++;
+        traffic.worker().getWriteClient().send(traffic.pickRouterOffset(), "/v1/payouts", null, request, reply -> {
+            if (reply.isSuccess()) {
+                history.recordViolation(
+                        Promise.P1,
+                        "an acknowledged key was accepted with other content",
+                        request + " gave " + reply.body());
+            } else if ("idempotency_conflict".equals(reply.parseProblem().code())) {
+                statistics.addCount(Metric.CONFLICTS, 1);
+            } else {
+                traffic.recordProblem(reply.parseProblem(), "conflicting write of " + request.idempotencyKey());
+            }
+            writesInFlight--;
+            checkDrained();
+        });
+    }
+
+    private void sendRead(long scheduledMicros) {
+        statistics.addCount(Metric.READS_OFFERED, 1);
+        if (hasCapacity(readsInFlight)) {
+            readsInFlight++;
+            Session session = traffic.random().nextDouble() < profile.tokenFraction
+                    ? acquireSession()
+                    : createSession(Observation.NO_SESSION);
+            new ReadOperation(traffic, session, selector.pickQuery(session), scheduledMicros, () -> {
+                        readsInFlight--;
+                        releaseSession(session);
+                    })
+                    .sendAttempt();
+        }
+    }
+
+    private boolean hasCapacity(int inFlightCount) {
+        if (inFlightCount >= MAX_IN_FLIGHT_PER_KIND) {
+            statistics.addCount(Metric.REQUESTS_DROPPED, 1);
+            return false;
+        }
+        return true;
+    }
+
+    /** Takes the session that finished last, so that a read follows its session's write as closely as possible. */
+    private Session acquireSession() {
+        Session session = idleSessions.pollLast();
+        return session != null ? session : createSession(NEXT_SESSION_ID.getAndIncrement());
+    }
+
+    private Session createSession(long id) {
+        return new Session(id, traffic.random().nextDouble() < recordedFraction);
+    }
+
+    private void releaseSession(Session session) {
+        if (session.isReusable()) {
+            idleSessions.addLast(session);
+        }
+        checkDrained();
+    }
+
+    private void checkDrained() {
+        if (ended && writesInFlight + readsInFlight == 0) {
+            drained.complete(null);
+        }
+    }
+}

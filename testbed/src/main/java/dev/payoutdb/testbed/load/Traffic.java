@@ -1,0 +1,40 @@
+package dev.payoutdb.testbed.load;
+
+import dev.payoutdb.testbed.history.ApiModel.Problem;
+import dev.payoutdb.testbed.history.History;
+import dev.payoutdb.testbed.history.Promise;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/**
+ * The state that the operations of one load share on one worker.
+ *
+ * @param profile also gives the retry policy
+ */
+record Traffic(
+        Worker worker,
+        LoadProfile profile,
+        History history,
+        LoadStatistics statistics,
+        ClusterObserver observer,
+        RandomGenerator random) {
+    /** Returns the router to try first. */
+    int pickRouterOffset() {
+        return random.nextDouble() < profile.remoteFraction ? 1 : 0;
+    }
+
+    /** Counts {@code problem}, and returns whether a correct cluster can give it for a valid request. */
+    boolean recordProblem(Problem problem, String request) {
+        String code = Objects.requireNonNullElse(problem.code(), "no_code");
+        statistics.countError(code);
+        if (problem.status() == 0 || problem.status() == 503 || problem.status() == 408) {
+            return true;
+        }
+        boolean tokenRejected = code.equals("invalid_token") || code.equals("token_lost");
+        history.recordViolation(
+                tokenRejected ? Promise.P3 : Promise.API,
+                "a valid request failed with " + code,
+                request + ": " + problem);
+        return false;
+    }
+}
