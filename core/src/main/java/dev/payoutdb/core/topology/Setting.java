@@ -30,6 +30,12 @@ public enum Setting {
     SEND_DEADLINE_MS(1_000),
     /** How long a primary holds a pull for which it has no payouts. */
     PULL_HOLD_MS(400),
+    /** How long a router holds and resends a write before it gives up. */
+    WRITE_TIMEOUT_MS(10_000),
+    /** How long a router tries to answer a read before it refuses. */
+    READ_TIMEOUT_MS(2_000),
+    /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */
+    PRIMARY_READ_SHARE_PERCENT(30),
     /**
      * The provider's contractual bound on a request's lifetime plus its receipt's delay, or 0 for none. With a bound,
      * an empty lookup after it returns an uncertain payout to the outbox without an operator. It is off because a

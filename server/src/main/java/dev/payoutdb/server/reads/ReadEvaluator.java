@@ -1,0 +1,174 @@
+package dev.payoutdb.server.reads;
+
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.state.StateView;
+import dev.payoutdb.server.state.TokenCheck;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the node's present state may answer a query, and answers it. The decision and the lookup happen in
+ * one task of the loop, so they see the same state.
+ */
+final class ReadEvaluator {
+    /** Bounds the time that one query takes from the loop. Routers assemble longer pages. */
+    static final int MAX_PAGE_SIZE = 100;
+
+    private static final long FOLLOWER_WAIT_MS = 250;
+    private static final long PRIMARY_WAIT_MS = 1_000;
+
+    private enum Verdict {
+        SERVE,
+        WAIT,
+        REFUSE
+    }
+
+    private final StateView state;
+    private final ReadHost host;
+    private final FreshnessProver prover;
+
+    ReadEvaluator(StateView state, ReadHost host, FreshnessProver prover) {
+        this.state = state;
+        this.host = host;
+        this.prover = prover;
+    }
+
+    /** Returns the result of {@code read}, or null if it should wait. */
+    ReadResult.@Nullable Builder evaluate(PendingRead read, long nowNanos) {
+        TokenCheck tokenCheck = checkToken(read.query);
+        return switch (decide(read, tokenCheck, nowNanos)) {
+            case WAIT -> null;
+            case REFUSE -> createRefusal(read.query, tokenCheck);
+            case SERVE -> serve(read, nowNanos);
+        };
+    }
+
+    /** Returns whether {@link #evaluate} would return null, without reading any row. */
+    boolean shouldWait(PendingRead read, long nowNanos) {
+        return decide(read, checkToken(read.query), nowNanos) == Verdict.WAIT;
+    }
+
+    /** Starts what a waiting {@code read} waits for. */
+    void requestProgress(PendingRead read) {
+        if (!read.isFreshEnough(prover.getProvenTime())) {
+            prover.requestProbe(read.getRequiredNanos());
+        }
+        if (!host.isPrimary() && (prover.isAwaitingLog() || checkToken(read.query) instanceof TokenCheck.NotReached)) {
+            host.expediteReplication();
+        }
+    }
+
+    private TokenCheck checkToken(ReadQuery query) {
+        TokenCheck combined = new TokenCheck.Reached();
+        for (int index = 0; index < query.getTokenCount(); index++) {
+            TokenCheck check = state.checkToken(query.getToken(index));
+            switch (check) {
+                case TokenCheck.Lost _, TokenCheck.Invalid _ -> {
+                    return check;
+                }
+                case TokenCheck.NotReached _ -> combined = check;
+                case TokenCheck.Reached _ -> {}
+            }
+        }
+        return combined;
+    }
+
+    private Verdict decide(PendingRead read, TokenCheck tokenCheck, long nowNanos) {
+        boolean reached = tokenCheck instanceof TokenCheck.Reached;
+        if (!(reached || tokenCheck instanceof TokenCheck.NotReached) || !isAvailable(read.query)) {
+            return Verdict.REFUSE;
+        }
+        if (reached && read.isFreshEnough(prover.getProvenTime())) {
+            return Verdict.SERVE;
+        }
+        boolean hasTimeLeft = read.getAgeMs(nowNanos) < (host.isPrimary() ? PRIMARY_WAIT_MS : FOLLOWER_WAIT_MS);
+        return hasTimeLeft && !prover.isLagging() ? Verdict.WAIT : Verdict.REFUSE;
+    }
+
+    private boolean isAvailable(ReadQuery query) {
+        return switch (query.getKind()) {
+            case TOKEN_ONLY -> true;
+            case CLAIM -> state.areClaimsComplete() || state.isReadable();
+            case PAYOUT, ACCOUNT, ACCOUNT_PAYOUTS -> state.isReadable();
+            case UNRECOGNIZED -> false;
+        };
+    }
+
+    private ReadResult.Builder createRefusal(ReadQuery query, TokenCheck tokenCheck) {
+        ReadResult.Builder result = ReadResult.newBuilder();
+        return switch (tokenCheck) {
+            case TokenCheck.Lost lost ->
+                result.setStatus(ReadResult.Status.TOKEN_LOST).setLedgerEpoch(lost.ledgerEpoch());
+            case TokenCheck.Invalid _ -> result.setStatus(ReadResult.Status.TOKEN_INVALID);
+            case TokenCheck.NotReached _ ->
+                result.setStatus(
+                        isAvailable(query) ? ReadResult.Status.TOKEN_NOT_REACHED : ReadResult.Status.UNAVAILABLE);
+            case TokenCheck.Reached _ ->
+                result.setStatus(isAvailable(query) ? ReadResult.Status.TOO_STALE : ReadResult.Status.UNAVAILABLE);
+        };
+    }
+
+    private ReadResult.@Nullable Builder serve(PendingRead read, long nowNanos) {
+        ReadQuery query = read.query;
+        ReadResult.Builder result = ReadResult.newBuilder();
+        if (findRows(query, result)) {
+            return result.setStatus(ReadResult.Status.FOUND);
+        }
+        if (query.getKind() == ReadQuery.Kind.CLAIM && !state.areClaimsComplete()) {
+            return result.setStatus(ReadResult.Status.UNAVAILABLE);
+        }
+        if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {
+            return evaluate(read, nowNanos);
+        }
+        return result.setStatus(ReadResult.Status.NOT_FOUND);
+    }
+
+    /** Adds the rows that {@code query} asks for to {@code result}, and returns whether they exist. */
+    private boolean findRows(ReadQuery query, ReadResult.Builder result) {
+        switch (query.getKind()) {
+            case CLAIM -> {
+                String accountId = state.findClaim(query.getIdempotencyKey());
+                if (accountId != null) {
+                    result.setClaimAccountId(accountId);
+                }
+                return accountId != null;
+            }
+            case ACCOUNT -> {
+                StoredAccount account = state.findAccount(query.getAccountId());
+                if (account != null) {
+                    result.setAccount(account);
+                }
+                return account != null;
+            }
+            case PAYOUT -> {
+                return findPayouts(query.getAccountId(), query.getIdempotencyKey(), 1, result);
+            }
+            case ACCOUNT_PAYOUTS -> {
+                String firstKey = query.getIdempotencyKey();
+                if (firstKey.isEmpty()) {
+                    StoredAccount account = state.findAccount(query.getAccountId());
+                    firstKey = account == null ? "" : account.getNewestKey();
+                }
+                int limit = Math.clamp(query.getLimit(), 1, MAX_PAGE_SIZE);
+                return findPayouts(query.getAccountId(), firstKey, limit, result);
+            }
+            case TOKEN_ONLY, UNRECOGNIZED -> {}
+        }
+        return true;
+    }
+
+    private boolean findPayouts(String accountId, String firstKey, int limit, ReadResult.Builder result) {
+        String key = firstKey;
+        while (!key.isEmpty() && result.getPayoutsCount() < limit) {
+            StoredPayout payout = state.findPayout(key);
+            if (payout == null || !payout.getEvidence().getAccountId().equals(accountId)) {
+                break;
+            }
+            result.addPayouts(payout);
+            key = payout.getPreviousKey();
+        }
+        return result.getPayoutsCount() > 0;
+    }
+}

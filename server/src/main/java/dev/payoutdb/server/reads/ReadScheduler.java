@@ -1,0 +1,202 @@
+package dev.payoutdb.server.reads;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.ReadRequest;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.topology.Setting;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Queues a node's reads, and runs them in short slices, between which the loop commits and replicates. A primary also
+ * keeps to its {@link ReadBudget}. Reads that cannot be answered yet wait in a bounded list.
+ */
+final class ReadScheduler {
+    private static final long SLICE_NANOS = 500_000;
+    /** Bounds a slice and its reply's size where the clock is too coarse to do so. */
+    private static final int SLICE_ROW_COUNT = 256;
+
+    private static final int MAX_QUEUED_COUNT = 20_000;
+    private static final int MAX_WAITING_COUNT = 10_000;
+    private static final long WAIT_CHECK_INTERVAL_MS = 25;
+    /** The queue may absorb a burst up to this delay. */
+    private static final long BURST_DELAY_MS = 250;
+    /** A queue that has not been empty for {@link #STANDING_AFTER_MS} is an overload, and is kept this short. */
+    private static final long STANDING_DELAY_MS = 40;
+
+    private static final long STANDING_AFTER_MS = 1_000;
+
+    private final Environment environment;
+    private final EventLoop loop;
+    private final ReadHost host;
+    private final ReadEvaluator evaluator;
+    private final ReplyBuffer replies;
+    private final ReadBudget budget;
+    private final ArrayDeque<PendingRead> queue = new ArrayDeque<>();
+    private final ArrayDeque<PendingRead> waiting = new ArrayDeque<>();
+    private final Map<ReadResult.Status, Counter> resultCounters = new EnumMap<>(ReadResult.Status.class);
+    private final Counter expiredCounter;
+    private long lastEmptyNanos;
+    private boolean sliceScheduled;
+    private boolean wakeScheduled;
+    private boolean waitCheckScheduled;
+
+    ReadScheduler(Environment environment, ReadHost host, ReadEvaluator evaluator, ReplyBuffer replies) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.host = host;
+        this.evaluator = evaluator;
+        this.replies = replies;
+        this.budget = new ReadBudget(loop.nanoTime());
+        for (ReadResult.Status status : ReadResult.Status.values()) {
+            resultCounters.put(status, createCounter(status.name().toLowerCase(Locale.ROOT)));
+        }
+        this.expiredCounter = createCounter("expired");
+    }
+
+    private Counter createCounter(String result) {
+        return environment.metrics().counter("payoutdb.node.reads", "result", result);
+    }
+
+    void receiveRequest(String peer, long requestId, ReadRequest request) {
+        long nowNanos = loop.nanoTime();
+        ReplyBuffer.Destination destination = new ReplyBuffer.Destination(peer, requestId);
+        replies.openReply(destination);
+        boolean overloaded = isOverloaded(nowNanos);
+        for (int index = 0; index < request.getQueriesCount(); index++) {
+            PendingRead read = new PendingRead(destination, index, request.getQueries(index), nowNanos);
+            if (overloaded) {
+                refuseAsOverloaded(read);
+            } else {
+                queue.addLast(read);
+            }
+        }
+        if (sliceScheduled) {
+            replies.flush();
+        } else {
+            runSlice();
+        }
+    }
+
+    private long getSharePercent() {
+        return environment.getSetting(Setting.PRIMARY_READ_SHARE_PERCENT);
+    }
+
+    private boolean isOverloaded(long nowNanos) {
+        PendingRead oldest = queue.peekFirst();
+        if (oldest == null) {
+            lastEmptyNanos = nowNanos;
+            return false;
+        }
+        boolean standing = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastEmptyNanos) > STANDING_AFTER_MS;
+        long delayMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - oldest.queuedAtNanos);
+        return queue.size() >= MAX_QUEUED_COUNT || delayMs > (standing ? STANDING_DELAY_MS : BURST_DELAY_MS);
+    }
+
+    private void runSlice() {
+        long startNanos = loop.nanoTime();
+        long sharePercent = getSharePercent();
+        boolean limited = sharePercent > 0 && host.isPrimary();
+        long delayMs = limited ? budget.computeDelayMs(startNanos, sharePercent) : 0;
+        if (delayMs == 0) {
+            long nowNanos = startNanos;
+            int rowCount = 0;
+            while (!queue.isEmpty()
+                    && (sharePercent == 0 || (rowCount < SLICE_ROW_COUNT && nowNanos - startNanos < SLICE_NANOS))) {
+                rowCount += runRead(queue.removeFirst(), nowNanos);
+                nowNanos = loop.nanoTime();
+            }
+        }
+        replies.flush();
+        if (limited && delayMs == 0) {
+            budget.charge(loop.nanoTime() - startNanos);
+        }
+        if (queue.isEmpty()) {
+            lastEmptyNanos = startNanos;
+        } else {
+            sliceScheduled = true;
+            loop.schedule(delayMs, () -> {
+                sliceScheduled = false;
+                runSlice();
+            });
+        }
+    }
+
+    /** Answers, parks or drops {@code read}, and returns the number of rows that it cost, at least 1. */
+    private int runRead(PendingRead read, long nowNanos) {
+        if (read.getAgeMs(nowNanos) >= read.query.getTimeoutMs()) {
+            expiredCounter.increment();
+            return 1;
+        }
+        ReadResult.Builder result = evaluator.evaluate(read, nowNanos);
+        if (result != null) {
+            finishRead(read, result);
+            return Math.max(1, result.getPayoutsCount());
+        }
+        if (waiting.size() >= MAX_WAITING_COUNT) {
+            refuseAsOverloaded(read);
+        } else {
+            waiting.addLast(read);
+            evaluator.requestProgress(read);
+            scheduleWaitCheck();
+        }
+        return 1;
+    }
+
+    private void refuseAsOverloaded(PendingRead read) {
+        finishRead(read, ReadResult.newBuilder().setStatus(ReadResult.Status.OVERLOADED));
+    }
+
+    private void finishRead(PendingRead read, ReadResult.Builder result) {
+        requireNonNull(resultCounters.get(result.getStatus())).increment();
+        replies.addResult(read, result);
+    }
+
+    /** Checks the waiting reads again, in a task of its own, so that the caller's work is not delayed. */
+    void wakeReads() {
+        if (!waiting.isEmpty() && !wakeScheduled) {
+            wakeScheduled = true;
+            loop.schedule(0, () -> {
+                wakeScheduled = false;
+                checkWaitingReads();
+            });
+        }
+    }
+
+    private void scheduleWaitCheck() {
+        if (!waitCheckScheduled) {
+            waitCheckScheduled = true;
+            loop.schedule(WAIT_CHECK_INTERVAL_MS, () -> {
+                waitCheckScheduled = false;
+                checkWaitingReads();
+            });
+        }
+    }
+
+    private void checkWaitingReads() {
+        long nowNanos = loop.nanoTime();
+        for (int remaining = waiting.size(); remaining > 0; remaining--) {
+            PendingRead read = waiting.removeFirst();
+            if (evaluator.shouldWait(read, nowNanos)) {
+                waiting.addLast(read);
+            } else {
+                read.queuedAtNanos = nowNanos;
+                queue.addLast(read);
+            }
+        }
+        if (!waiting.isEmpty()) {
+            evaluator.requestProgress(waiting.getLast());
+            scheduleWaitCheck();
+        }
+        if (!sliceScheduled && !queue.isEmpty()) {
+            runSlice();
+        }
+    }
+}
