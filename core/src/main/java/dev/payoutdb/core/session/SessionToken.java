@@ -166,6 +166,16 @@ public final class SessionToken {
         return entries.length == 0;
     }
 
+    /** Returns whether {@link #getPoints} has several entries for any shard. */
+    public boolean hasSeveralEpochsOfAShard() {
+        for (int offset = STRIDE; offset < entries.length; offset += STRIDE) {
+            if (entries[offset] == entries[offset - STRIDE]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the entries of {@code shard}, oldest epoch first. There are several only after a {@link #merge}. */
     public List<LogPoint> getPoints(int shard) {
         int start = findOffset(shard);

@@ -1,16 +1,26 @@
 package dev.payoutdb.server.router;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +32,100 @@ public final class Router {
     public static final int MAX_BATCH_SIZE = 10_000;
 
     private final Environment environment;
+    private final NodeDirectory directory;
+    private final WriteDispatcher writes;
+    private final ReadDispatcher reads;
+    private final ControlClient control;
 
     public Router(Environment environment) {
         this.environment = environment;
+        this.directory = new NodeDirectory(environment, this::onPrimaryChanged);
+        this.writes = new WriteDispatcher(environment, directory);
+        this.reads = new ReadDispatcher(environment, directory);
+        this.control = new ControlClient(environment, directory);
     }
 
     /** Installs the network's receiver, and begins to poll the nodes. */
     public void start() {
-        throw new UnsupportedOperationException(environment.processName());
+        environment.network().setReceiver(this::receive);
+        directory.start();
+    }
+
+    private void receive(String peer, Envelope envelope) {
+        NodeState node = directory.findNode(peer);
+        if (node != null) {
+            node.recordMessage();
+        }
+        if (envelope.hasAdminReply() || envelope.hasCoordinatorReply()) {
+            control.receiveReply(envelope);
+        } else if (node != null) {
+            switch (envelope.getMessageCase()) {
+                case READ_REPLY -> reads.receiveReply(node, envelope.getRequestId(), envelope.getReadReply());
+                case CLAIM_REPLY ->
+                    writes.getChannel(WriteStage.CLAIM, node.shard).receiveReply(peer, envelope);
+                case WRITE_REPLY ->
+                    writes.getChannel(WriteStage.PAYOUT, node.shard).receiveReply(peer, envelope);
+                case NODE_STATUS -> directory.receiveStatus(node, envelope.getRequestId(), envelope.getNodeStatus());
+                default -> {}
+            }
+        }
+    }
+
+    private void onPrimaryChanged(int shard) {
+        writes.onPrimaryChanged(shard);
     }
 
     /** Writes 1 to {@link #MAX_BATCH_SIZE} valid payouts, with metadata sorted by key, as if they came one by one. */
     public void writePayouts(
             List<PayoutRequest> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
-        throw new UnsupportedOperationException();
+        checkBatchSize(payouts.size());
+        Set<Integer> mergedShards = new LinkedHashSet<>();
+        if (token.hasSeveralEpochsOfAShard()) {
+            for (PayoutRequest payout : payouts) {
+                int shard = environment.getTopology().getShardMap().getAccountShard(payout.getAccountId());
+                if (token.getPoints(shard).size() > 1) {
+                    mergedShards.add(shard);
+                }
+            }
+        }
+        Map<Integer, RouterError> tokenErrors = new HashMap<>();
+        checkMergedToken(
+                token,
+                mergedShards.iterator(),
+                tokenErrors,
+                checkedToken -> new BatchWrite(environment, writes, checkedToken, payouts.size(), callback)
+                        .start(payouts, tokenErrors));
+    }
+
+    /** A write carries one token entry, so a merged token's several entries for a shard are checked beforehand. */
+    private void checkMergedToken(
+            SessionToken token,
+            Iterator<Integer> shards,
+            Map<Integer, RouterError> errors,
+            Consumer<SessionToken> onChecked) {
+        if (!shards.hasNext()) {
+            onChecked.accept(token);
+            return;
+        }
+        int shard = shards.next();
+        createRead(new ReadOptions(token, OptionalLong.empty())).checkToken(shard, result -> {
+            switch (result) {
+                case Result.Success<SessionToken> success ->
+                    checkMergedToken(success.value(), shards, errors, onChecked);
+                case Result.Failure<SessionToken> failure -> {
+                    errors.put(shard, failure.error());
+                    checkMergedToken(token, shards, errors, onChecked);
+                }
+            }
+        });
+    }
+
+    private static void checkBatchSize(int size) {
+        checkArgument(size >= 1 && size <= MAX_BATCH_SIZE, "size must be 1 to %s, was %s", MAX_BATCH_SIZE, size);
+    }
+
+    private ClientRead createRead(ReadOptions options) {
+        return new ClientRead(environment, reads, options);
     }
 
     /** Reads a payout. With {@code accountId}, a payout of another account is not found. */
@@ -44,17 +134,24 @@ public final class Router {
             @Nullable String accountId,
             ReadOptions options,
             Consumer<Response<StoredPayout>> callback) {
-        throw new UnsupportedOperationException();
+        ClientRead read = createRead(options);
+        read.readPayout(idempotencyKey, accountId, result -> callback.accept(read.createResponse(result)));
     }
 
     /** Reads up to {@link #MAX_BATCH_SIZE} payouts. */
     public void readPayouts(
             List<String> idempotencyKeys, ReadOptions options, Consumer<BatchResponse<StoredPayout>> callback) {
-        throw new UnsupportedOperationException();
+        if (idempotencyKeys.isEmpty()) {
+            callback.accept(new BatchResponse<>(List.of(), options.token(), ""));
+            return;
+        }
+        checkBatchSize(idempotencyKeys.size());
+        createRead(options).readPayouts(idempotencyKeys, callback);
     }
 
     public void readAccount(String accountId, ReadOptions options, Consumer<Response<StoredAccount>> callback) {
-        throw new UnsupportedOperationException();
+        ClientRead read = createRead(options);
+        read.readAccount(accountId, result -> callback.accept(read.createResponse(result)));
     }
 
     /** Lists up to {@code limit} payouts of an account, from {@code cursor} or, if that is null, from the newest. */
@@ -64,17 +161,27 @@ public final class Router {
             int limit,
             ReadOptions options,
             Consumer<Response<PayoutPage>> callback) {
-        throw new UnsupportedOperationException();
+        checkBatchSize(limit);
+        ClientRead read = createRead(options);
+        read.listPayouts(
+                accountId,
+                cursor == null ? "" : cursor,
+                limit,
+                new ArrayList<>(),
+                result -> callback.accept(read.createResponse(result)));
     }
 
     /** Returns the latest status of each node of {@code shard}, in the order of the topology. */
     public List<NodeReport> getNodeReports(int shard) {
-        throw new UnsupportedOperationException();
+        long nowMs = environment.loop().monotonicMillis();
+        return directory.getNodes(shard).stream()
+                .map(node -> node.createReport(nowMs))
+                .toList();
     }
 
     /** Returns the primary of the newest known epoch of {@code shard}, which may be unreachable. */
     public Optional<String> findPrimary(int shard) {
-        throw new UnsupportedOperationException();
+        return Optional.ofNullable(directory.findPrimary(shard)).map(primary -> primary.name);
     }
 
     /**
@@ -82,18 +189,18 @@ public final class Router {
      * Listings are resent when a reply is late, and other operations are not. A timeout is SHARD_UNAVAILABLE.
      */
     public void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
-        throw new UnsupportedOperationException();
+        control.sendToPrimary(shard, request, timeoutMs, callback);
     }
 
     /** Sends {@code request} once to the node {@code nodeName}, which must be in the topology. */
     public void sendToNode(
             String nodeName, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
-        throw new UnsupportedOperationException();
+        control.sendToNode(nodeName, request, timeoutMs, callback);
     }
 
     /** Sends {@code request} to the coordinators in turn, nearest first, until one replies. */
     public void sendToCoordinator(
             int shard, CoordinatorRequest request, long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
-        throw new UnsupportedOperationException();
+        control.sendToCoordinator(shard, request, timeoutMs, callback);
     }
 }

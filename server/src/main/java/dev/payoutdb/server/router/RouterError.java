@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.ReadResult;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +24,36 @@ public record RouterError(
     static RouterError createRefusal(ErrorCode code, String message, boolean outcomeUnknown, RandomGenerator random) {
         return new RouterError(
                 code, message, outcomeUnknown, random.nextLong(MIN_RETRY_AFTER_MS, MAX_RETRY_AFTER_MS), "", "");
+    }
+
+    static RouterError createReadRefusal(int shard, ReadResult.Status status, RandomGenerator random) {
+        return switch (status) {
+            case TOO_STALE ->
+                createRefusal(
+                        ErrorCode.STALENESS_BUDGET_EXCEEDED,
+                        "No node of shard " + shard
+                                + " can prove that it is fresh enough. Retry, or raise max_staleness_ms.",
+                        false,
+                        random);
+            case TOKEN_NOT_REACHED ->
+                createRefusal(
+                        ErrorCode.TOKEN_NOT_REACHED,
+                        "No available node of shard " + shard + " has reached the session token.",
+                        false,
+                        random);
+            case OVERLOADED ->
+                createRefusal(
+                        ErrorCode.OVERLOADED,
+                        "Shard " + shard + " has too many reads. Retry, or raise max_staleness_ms.",
+                        false,
+                        random);
+            default ->
+                createRefusal(ErrorCode.SHARD_UNAVAILABLE, "Shard " + shard + " cannot be read now.", false, random);
+        };
+    }
+
+    RouterError withUnknownOutcome() {
+        return new RouterError(code, message, true, retryAfterMs, field, ledgerId);
     }
 
     static RouterError createTokenLost(int shard, long ledgerEpoch) {

@@ -2,5 +2,5 @@ package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.proto.StoredPayout;
 
-/** A committed payout. It is {@code replayed} if an earlier request, and not this one, created it. */
+/** A committed payout. It is {@code replayed} if it existed before the attempt that reports it. */
 public record WrittenPayout(StoredPayout payout, boolean replayed) {}

@@ -1,0 +1,183 @@
+package dev.payoutdb.server.router;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.WriteResult;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.ShardMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One client request to write payouts: each key is claimed on its shard, and then its payout is written. */
+final class BatchWrite {
+    private final Environment environment;
+    private final WriteDispatcher dispatcher;
+    private final SessionToken requestToken;
+    private final BatchCollector<WrittenPayout> collector;
+    private final List<PendingWrite> admitted = new ArrayList<>();
+    private final Map<String, WriteSequence> sequencesByAccount = new HashMap<>();
+    private Cancellable timeout = () -> {};
+
+    BatchWrite(
+            Environment environment,
+            WriteDispatcher dispatcher,
+            SessionToken token,
+            int payoutCount,
+            Consumer<BatchResponse<WrittenPayout>> callback) {
+        this.environment = environment;
+        this.dispatcher = dispatcher;
+        this.requestToken = token;
+        this.collector = new BatchCollector<>(payoutCount, token, response -> {
+            timeout.cancel();
+            callback.accept(response);
+        });
+    }
+
+    /**
+     * Starts the writes.
+     *
+     * @param tokenErrors the shards on which the token failed its check; on the others it has at most one entry
+     */
+    void start(List<PayoutRequest> payouts, Map<Integer, RouterError> tokenErrors) {
+        timeout = environment.loop().schedule(environment.getSetting(Setting.WRITE_TIMEOUT_MS), this::failUnfinished);
+        ShardMap shardMap = environment.getTopology().getShardMap();
+        Map<String, WriteSequence> sequencesByKey = new LinkedHashMap<>();
+        for (int index = 0; index < payouts.size(); index++) {
+            PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
+            RouterError tokenError = tokenErrors.get(write.accountShard);
+            if (tokenError != null) {
+                collector.setResult(index, new Result.Failure<>(tokenError));
+            } else if (!dispatcher.admitWrite(write)) {
+                collector.setResult(
+                        index, createRefusal(write, ErrorCode.OVERLOADED, "Too many writes are in progress."));
+            } else {
+                admitted.add(write);
+                sequencesByKey
+                        .computeIfAbsent(
+                                write.request.getIdempotencyKey(), _ -> createSequence(WriteStage.CLAIM, write))
+                        .append(write);
+                sequencesByAccount
+                        .computeIfAbsent(write.request.getAccountId(), _ -> createSequence(WriteStage.PAYOUT, write))
+                        .append(write);
+            }
+        }
+        sequencesByKey.values().forEach(WriteSequence::submitRun);
+    }
+
+    private WriteSequence createSequence(WriteStage stage, PendingWrite write) {
+        return new WriteSequence(dispatcher.getChannel(stage, stage.getShard(write)));
+    }
+
+    private WriteSequence getAccountSequence(PendingWrite write) {
+        return requireNonNull(sequencesByAccount.get(write.request.getAccountId()));
+    }
+
+    List<LogPoint> getTokenPoints(int shard) {
+        return requestToken.getPoints(shard);
+    }
+
+    void receiveClaimConflict(PendingWrite write) {
+        finishWrite(write, createConflict("account_id"));
+    }
+
+    /** Continues with the payouts of the account of {@code write}, whose claim has ended. */
+    void resumeAccount(PendingWrite write) {
+        getAccountSequence(write).submitRun();
+    }
+
+    void receiveWriteResult(PendingWrite write, WriteResult result, String nodeName) {
+        if (write.finished) {
+            return;
+        }
+        switch (result.getOutcome()) {
+            case CREATED, REPLAYED -> {
+                showPayout(write, result.getPayout(), nodeName);
+                boolean replayed = result.getOutcome() == WriteResult.Outcome.REPLAYED;
+                finishWrite(write, new Result.Success<>(new WrittenPayout(result.getPayout(), replayed)));
+            }
+            case CONFLICT -> {
+                showPayout(write, result.getPayout(), nodeName);
+                finishWrite(write, createConflict(ConflictFields.findDifference(write.request, result.getPayout())));
+            }
+            case STALE_CLAIM -> claimAgain(write);
+            case INVALID_REPLACEMENT ->
+                rejectWrite(
+                        write,
+                        RouterError.create(
+                                ErrorCode.INVALID_REQUEST,
+                                "replaces must name a cancelled payout of the same account that is not yet replaced.",
+                                "replaces"));
+            case TOKEN_LOST ->
+                rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
+            case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));
+            case TOKEN_NOT_REACHED ->
+                rejectWrite(
+                        write,
+                        RouterError.createRefusal(
+                                ErrorCode.TOKEN_NOT_REACHED,
+                                "The primary of shard " + write.accountShard + " has not reached the session token.",
+                                false,
+                                environment.random()));
+            case OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
+                finishWrite(
+                        write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, "The primary's reply is unknown."));
+        }
+    }
+
+    private void showPayout(PendingWrite write, StoredPayout payout, String nodeName) {
+        collector.recordAnswer(write.accountShard, payout.getVersionEpoch(), payout.getVersion(), nodeName);
+    }
+
+    private void claimAgain(PendingWrite write) {
+        write.claimEpoch = 0;
+        getAccountSequence(write).append(write);
+        WriteSequence claim = createSequence(WriteStage.CLAIM, write);
+        claim.append(write);
+        claim.submitRun();
+    }
+
+    /** The primary rejected one attempt. An earlier attempt, to another primary, may have been appended. */
+    private void rejectWrite(PendingWrite write, RouterError error) {
+        finishWrite(write, new Result.Failure<>(write.sendCount > 1 ? error.withUnknownOutcome() : error));
+    }
+
+    private void failUnfinished() {
+        for (PendingWrite write : admitted) {
+            if (!write.finished) {
+                int shard = write.claimEpoch == 0 ? write.claimShard : write.accountShard;
+                String message = "The write timed out while it waited for shard " + shard
+                        + ", or for an earlier payout of its account. Send the same request again.";
+                finishWrite(write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, message));
+            }
+        }
+    }
+
+    private Result<WrittenPayout> createRefusal(PendingWrite write, ErrorCode code, String message) {
+        return new Result.Failure<>(
+                RouterError.createRefusal(code, message, write.sendCount > 0, environment.random()));
+    }
+
+    private static Result<WrittenPayout> createConflict(String field) {
+        String message = "The idempotency key belongs to a request with "
+                + (field.isEmpty() ? "other content." : "another " + field + ".");
+        return new Result.Failure<>(RouterError.create(ErrorCode.IDEMPOTENCY_CONFLICT, message, field));
+    }
+
+    private void finishWrite(PendingWrite write, Result<WrittenPayout> result) {
+        if (!write.finished) {
+            write.finished = true;
+            dispatcher.releaseWrite(write);
+            collector.setResult(write.index, result);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.ShardMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one client request into shard reads, and applies the rules of tokens and staleness budgets to each. */
+final class ClientRead {
+    /** The keys of one lookup that are in progress at a time, so that it does not fill the nodes' queues. */
+    private static final int LOOKUP_WINDOW = 1_000;
+
+    private final ReadDispatcher dispatcher;
+    private final ShardMap shardMap;
+    private final ReadOptions options;
+    private final long arrivalNanos;
+    private SessionToken replyToken;
+    private String servedBy = "";
+
+    ClientRead(Environment environment, ReadDispatcher dispatcher, ReadOptions options) {
+        this.dispatcher = dispatcher;
+        this.shardMap = environment.getTopology().getShardMap();
+        this.options = options;
+        this.arrivalNanos = environment.loop().nanoTime();
+        this.replyToken = options.token();
+    }
+
+    <T> Response<T> createResponse(Result<T> result) {
+        boolean refused =
+                result instanceof Result.Failure<T> failure && failure.error().retryAfterMs() > 0;
+        return new Response<>(result, replyToken, refused ? "" : servedBy);
+    }
+
+    /** Checks the token's entries for {@code shard}, and reduces them to one. */
+    void checkToken(int shard, Consumer<Result<SessionToken>> callback) {
+        dispatcher.submit(createRead(
+                shard,
+                ReadQuery.Kind.TOKEN_ONLY,
+                "",
+                "",
+                callback,
+                _ -> callback.accept(new Result.Success<>(replyToken))));
+    }
+
+    void readPayout(String key, @Nullable String accountId, Consumer<Result<StoredPayout>> callback) {
+        if (accountId != null) {
+            readPayoutOfAccount(key, accountId, callback);
+            return;
+        }
+        ShardRead read = createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, result -> {
+            if (result.getStatus() == ReadResult.Status.FOUND) {
+                readPayoutOfAccount(key, result.getClaimAccountId(), callback);
+            } else {
+                callback.accept(createNotFound("No payout has this idempotency key."));
+            }
+        });
+        // A token says nothing of the claim's shard, yet its session may have seen the payout.
+        read.absenceMaxStalenessMs =
+                options.token().isEmpty() ? options.maxStalenessMs().orElse(0) : 0;
+        dispatcher.submit(read);
+    }
+
+    private void readPayoutOfAccount(String key, String accountId, Consumer<Result<StoredPayout>> callback) {
+        int shard = shardMap.getAccountShard(accountId);
+        dispatcher.submit(createRead(
+                shard,
+                ReadQuery.Kind.PAYOUT,
+                key,
+                accountId,
+                callback,
+                result -> callback.accept(
+                        result.getStatus() == ReadResult.Status.FOUND
+                                ? new Result.Success<>(result.getPayouts(0))
+                                : createNotFound("No payout has this idempotency key."))));
+    }
+
+    void readPayouts(List<String> keys, Consumer<BatchResponse<StoredPayout>> callback) {
+        BatchCollector<StoredPayout> collector = new BatchCollector<>(
+                keys.size(),
+                options.token(),
+                response -> callback.accept(new BatchResponse<>(response.results(), replyToken, servedBy)));
+        new Object() {
+            int startedCount;
+            int activeCount;
+            boolean starting;
+
+            /** A loop and not a recursion, because a refusal completes before its call returns. */
+            void startReads() {
+                starting = true;
+                while (startedCount < keys.size() && activeCount < LOOKUP_WINDOW) {
+                    int index = startedCount++;
+                    activeCount++;
+                    readPayout(keys.get(index), null, result -> {
+                        activeCount--;
+                        collector.setResult(index, result);
+                        if (!starting) {
+                            startReads();
+                        }
+                    });
+                }
+                starting = false;
+            }
+        }.startReads();
+    }
+
+    void readAccount(String accountId, Consumer<Result<StoredAccount>> callback) {
+        dispatcher.submit(createRead(
+                shardMap.getAccountShard(accountId),
+                ReadQuery.Kind.ACCOUNT,
+                "",
+                accountId,
+                callback,
+                result -> callback.accept(
+                        result.getStatus() == ReadResult.Status.FOUND
+                                ? new Result.Success<>(result.getAccount())
+                                : createNotFound("No account has this ID."))));
+    }
+
+    /** Appends payouts to {@code page}, from {@code cursor} or, if that is empty, from the newest. */
+    void listPayouts(
+            String accountId,
+            String cursor,
+            int limit,
+            List<StoredPayout> page,
+            Consumer<Result<PayoutPage>> callback) {
+        int shard = shardMap.getAccountShard(accountId);
+        ShardRead read = createRead(shard, ReadQuery.Kind.ACCOUNT_PAYOUTS, cursor, accountId, callback, result -> {
+            if (result.getStatus() != ReadResult.Status.FOUND) {
+                callback.accept(
+                        cursor.isEmpty()
+                                ? createNotFound("No account has this ID.")
+                                : new Result.Failure<>(RouterError.create(
+                                        ErrorCode.INVALID_REQUEST,
+                                        "cursor names no payout of this account.",
+                                        "cursor")));
+                return;
+            }
+            page.addAll(result.getPayoutsList());
+            String nextKey = page.getLast().getPreviousKey();
+            if (nextKey.isEmpty() || page.size() >= limit) {
+                callback.accept(new Result.Success<>(new PayoutPage(page, nextKey.isEmpty() ? null : nextKey)));
+            } else {
+                listPayouts(accountId, nextKey, limit, page, callback);
+            }
+        });
+        read.limit = limit - page.size();
+        if (!page.isEmpty()) {
+            // The rest of a page must not be older than its beginning.
+            read.tokenPoints = replyToken.getPoints(shard);
+        } else if (!cursor.isEmpty()) {
+            // The cursor may come from a node that is ahead of this one.
+            read.absenceMaxStalenessMs = 0;
+        }
+        dispatcher.submit(read);
+    }
+
+    private <T> ShardRead createRead(
+            int shard,
+            ReadQuery.Kind kind,
+            String key,
+            String accountId,
+            Consumer<Result<T>> errorCallback,
+            Consumer<ReadResult> answerCallback) {
+        ShardRead read = new ShardRead(shard, kind, key, accountId, arrivalNanos, new ShardRead.Listener() {
+            @Override
+            public void onAnswer(ReadResult result, String nodeName) {
+                servedBy = nodeName;
+                if (kind != ReadQuery.Kind.CLAIM) {
+                    advanceToken(shard, result);
+                }
+                answerCallback.accept(result);
+            }
+
+            @Override
+            public void onError(RouterError error) {
+                errorCallback.accept(new Result.Failure<>(error));
+            }
+        });
+        if (kind != ReadQuery.Kind.CLAIM) {
+            read.tokenPoints = options.token().getPoints(shard);
+            read.maxStalenessMs = options.maxStalenessMs().orElse(read.tokenPoints.isEmpty() ? 0 : ShardRead.UNLIMITED);
+        }
+        return read;
+    }
+
+    /** Advances to the version of what is shown, and not to the node's position, which only that node might have. */
+    private void advanceToken(int shard, ReadResult result) {
+        StoredAccount account = result.getAccount();
+        replyToken = replyToken.advance(shard, account.getVersionEpoch(), account.getVersion());
+        for (int index = 0; index < result.getPayoutsCount(); index++) {
+            StoredPayout payout = result.getPayouts(index);
+            replyToken = replyToken.advance(shard, payout.getVersionEpoch(), payout.getVersion());
+        }
+    }
+
+    private static <T> Result<T> createNotFound(String message) {
+        return new Result.Failure<>(RouterError.create(ErrorCode.NOT_FOUND, message, ""));
+    }
+}

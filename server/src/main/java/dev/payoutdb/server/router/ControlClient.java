@@ -1,0 +1,172 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends operators' requests to nodes and coordinators. */
+final class ControlClient {
+    private static final long PRIMARY_RETRY_MS = 100;
+    private static final long LISTING_RESEND_MS = 2_000;
+    private static final long COORDINATOR_RETRY_MS = 750;
+
+    /** One request, with all its attempts. */
+    private abstract class Call<T> {
+        final int shard;
+        /** A request that changes state was sent, and was not refused. */
+        boolean outcomeUnknown;
+
+        private final List<Long> requestIds = new ArrayList<>();
+        private final Consumer<Result<T>> callback;
+        private Cancellable timeout = () -> {};
+        private Cancellable retry = () -> {};
+
+        Call(int shard, Consumer<Result<T>> callback) {
+            this.shard = shard;
+            this.callback = callback;
+        }
+
+        abstract void sendAttempt();
+
+        abstract void receiveReply(Envelope reply);
+
+        void start(String target, long timeoutMs) {
+            timeout = environment.loop().schedule(timeoutMs, () -> {
+                String message = "No reply from %s within timeoutMs=%d.".formatted(target, timeoutMs);
+                finish(new Result.Failure<>(RouterError.createRefusal(
+                        ErrorCode.SHARD_UNAVAILABLE, message, outcomeUnknown, environment.random())));
+            });
+            sendAttempt();
+        }
+
+        void send(String peer, Envelope.Builder envelope) {
+            long requestId = nextRequestId++;
+            requestIds.add(requestId);
+            calls.put(requestId, this);
+            environment
+                    .network()
+                    .send(peer, envelope.setShard(shard).setRequestId(requestId).build());
+        }
+
+        void scheduleAttempt(long delayMs) {
+            retry.cancel();
+            retry = environment.loop().schedule(delayMs, this::sendAttempt);
+        }
+
+        void finish(Result<T> result) {
+            timeout.cancel();
+            retry.cancel();
+            requestIds.forEach(calls::remove);
+            callback.accept(result);
+        }
+    }
+
+    private final Environment environment;
+    private final NodeDirectory directory;
+    private final Map<Long, Call<?>> calls = new HashMap<>();
+    private long nextRequestId;
+    /** Counts unanswered attempts, so that the next call begins with the coordinator that last answered. */
+    private int coordinatorOffset;
+
+    ControlClient(Environment environment, NodeDirectory directory) {
+        this.environment = environment;
+        this.directory = directory;
+        this.nextRequestId = environment.createRandomId();
+    }
+
+    void receiveReply(Envelope reply) {
+        Call<?> call = calls.remove(reply.getRequestId());
+        if (call != null) {
+            call.receiveReply(reply);
+        }
+    }
+
+    void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
+        new Call<AdminReply>(shard, callback) {
+            @Override
+            void sendAttempt() {
+                NodeState primary = directory.findResponsivePrimary(shard);
+                if (primary == null) {
+                    scheduleAttempt(PRIMARY_RETRY_MS);
+                    return;
+                }
+                send(primary.name, Envelope.newBuilder().setAdminRequest(request));
+                if (isListing(request)) {
+                    scheduleAttempt(LISTING_RESEND_MS);
+                } else {
+                    outcomeUnknown = true;
+                }
+            }
+
+            @Override
+            void receiveReply(Envelope reply) {
+                if (reply.getAdminReply().getResult().getCode() == AdminResult.Code.NOT_PRIMARY) {
+                    directory.refreshShard(shard);
+                    scheduleAttempt(PRIMARY_RETRY_MS);
+                } else {
+                    finish(new Result.Success<>(reply.getAdminReply()));
+                }
+            }
+        }.start("the primary of shard " + shard, timeoutMs);
+    }
+
+    void sendToNode(String nodeName, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
+        new Call<AdminReply>(environment.getTopology().getProcess(nodeName).shard(), callback) {
+            @Override
+            void sendAttempt() {
+                outcomeUnknown = !isListing(request);
+                send(nodeName, Envelope.newBuilder().setAdminRequest(request));
+            }
+
+            @Override
+            void receiveReply(Envelope reply) {
+                finish(new Result.Success<>(reply.getAdminReply()));
+            }
+        }.start(nodeName, timeoutMs);
+    }
+
+    void sendToCoordinator(
+            int shard, CoordinatorRequest request, long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
+        String site = directory.getOwnSite();
+        List<ProcessSpec> coordinators = environment.getTopology().getProcesses(ProcessKind.COORDINATOR).stream()
+                .sorted(Comparator.comparing(coordinator -> !coordinator.site().equals(site)))
+                .toList();
+        new Call<CoordinatorReply>(shard, callback) {
+            private int offset = coordinatorOffset - 1;
+
+            @Override
+            void sendAttempt() {
+                if (coordinators.isEmpty()) {
+                    return;
+                }
+                offset = (offset + 1) % coordinators.size();
+                outcomeUnknown = !request.hasReadCluster();
+                send(coordinators.get(offset).name(), Envelope.newBuilder().setCoordinatorRequest(request));
+                scheduleAttempt(COORDINATOR_RETRY_MS);
+            }
+
+            @Override
+            void receiveReply(Envelope reply) {
+                coordinatorOffset = offset;
+                finish(new Result.Success<>(reply.getCoordinatorReply()));
+            }
+        }.start("any coordinator", timeoutMs);
+    }
+
+    private static boolean isListing(AdminRequest request) {
+        return request.hasListLedgers() || request.hasListPayouts() || request.hasListActions();
+    }
+}

@@ -1,0 +1,30 @@
+package dev.payoutdb.server.router;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.topology.ShardMap;
+
+/** One payout of a client's request, on its way through the claim and the write. */
+final class PendingWrite {
+    final BatchWrite owner;
+    final int index;
+    final PayoutRequest request;
+    final ByteString body;
+    final int claimShard;
+    final int accountShard;
+    /** The epoch that committed the key's claim, or 0 while there is none. */
+    long claimEpoch;
+    /** How often the payout itself was sent. Once it was, the network may deliver it at any later time. */
+    int sendCount;
+
+    boolean finished;
+
+    PendingWrite(BatchWrite owner, int index, PayoutRequest request, ShardMap shardMap) {
+        this.owner = owner;
+        this.index = index;
+        this.request = request;
+        this.body = request.toByteString();
+        this.claimShard = shardMap.getClaimShard(request.getIdempotencyKey());
+        this.accountShard = shardMap.getAccountShard(request.getAccountId());
+    }
+}

@@ -1,0 +1,294 @@
+package dev.payoutdb.server.router;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.ReadReply;
+import dev.payoutdb.core.proto.ReadRequest;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.topology.Setting;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each {@link ShardRead} to followers, then to the primary, and then refuses it. The queries for one node leave
+ * in one message per loop iteration. A node acknowledges each message at once, so a dead or paused node is noticed
+ * within a few round trips, and its reads are hedged on another node.
+ */
+final class ReadDispatcher {
+    private static final int MAX_PENDING_COUNT = 50_000;
+    private static final int MAX_BATCH_SIZE = 500;
+    private static final long SWEEP_INTERVAL_MS = 5;
+    /** Added to twice the round trip, after which an unacknowledged message is hedged. */
+    private static final long HEDGE_SLACK_MS = 20;
+    /** The longest that a follower queues and holds a query. A later result was lost. */
+    private static final long RESULT_SLACK_MS = 600;
+
+    /** One message to one node. An entry of {@code reads} becomes null when its attempt ends. */
+    private static final class Batch {
+        final NodeState node;
+        final boolean toPrimary;
+        final List<@Nullable ShardRead> reads = new ArrayList<>();
+        int openCount;
+        long sentAtNanos;
+        long sentAtMs;
+        long firstDeadlineMs = Long.MAX_VALUE;
+        boolean acknowledged;
+        boolean hedged;
+
+        Batch(NodeState node, boolean toPrimary) {
+            this.node = node;
+            this.toPrimary = toPrimary;
+        }
+    }
+
+    private final Environment environment;
+    private final EventLoop loop;
+    private final NodeDirectory directory;
+    private final ReplicaSelector selector;
+    private final Map<String, Batch> openBatchesByNode = new HashMap<>();
+    private final List<Batch> unsentBatches = new ArrayList<>();
+    private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
+    private final Counter followerAnswers;
+    private final Counter primaryAnswers;
+    private final Map<ErrorCode, Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
+    private final Counter hedges;
+    private long nextRequestId;
+    private int pendingCount;
+    private boolean sweepScheduled;
+
+    ReadDispatcher(Environment environment, NodeDirectory directory) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.directory = directory;
+        this.selector = new ReplicaSelector(directory, environment.random());
+        this.nextRequestId = environment.createRandomId();
+        MeterRegistry metrics = environment.metrics();
+        this.followerAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "replica");
+        this.primaryAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "primary");
+
+        this.hedges = metrics.counter("payoutdb.router.reads.hedged");
+    }
+
+    void submit(ShardRead read) {
+        long nowMs = loop.monotonicMillis();
+        read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
+        if (++pendingCount > MAX_PENDING_COUNT) {
+            read.lastRefusal = ReadResult.Status.OVERLOADED;
+            refuseRead(read);
+        } else {
+            routeRead(read, nowMs);
+        }
+    }
+
+    /** Starts the next attempt of {@code read}. If there is none, and none is open, refuses it. */
+    private void routeRead(ShardRead read, long nowMs) {
+        if (nowMs < read.deadlineMs && !read.reachedPrimary) {
+            NodeState follower = selector.selectFollower(read, nowMs);
+            if (follower != null) {
+                addAttempt(read, follower, false);
+                return;
+            }
+            NodeState primary = directory.findResponsivePrimary(read.shard);
+            if (primary != null) {
+                read.reachedPrimary = true;
+                if (environment.getSetting(Setting.PRIMARY_READ_SHARE_PERCENT) == 0
+                        || primary.throttle.admitRead(nowMs, environment.random())) {
+                    addAttempt(read, primary, true);
+                    return;
+                }
+                read.lastRefusal = ReadResult.Status.OVERLOADED;
+            }
+        }
+        if (read.openAttemptCount == 0) {
+            refuseRead(read);
+        }
+    }
+
+    private void addAttempt(ShardRead read, NodeState node, boolean toPrimary) {
+        Batch batch = openBatchesByNode.get(node.name);
+        if (batch == null || batch.reads.size() >= MAX_BATCH_SIZE || batch.toPrimary != toPrimary) {
+            batch = new Batch(node, toPrimary);
+            openBatchesByNode.put(node.name, batch);
+            unsentBatches.add(batch);
+            if (unsentBatches.size() == 1) {
+                loop.schedule(0, this::sendBatches);
+            }
+        }
+        batch.reads.add(read);
+        batch.openCount++;
+        batch.firstDeadlineMs = Math.min(batch.firstDeadlineMs, read.deadlineMs);
+        read.triedNodes.add(node);
+        read.openAttemptCount++;
+        node.outstandingReadCount++;
+    }
+
+    private void sendBatches() {
+        long nowNanos = loop.nanoTime();
+        long nowMs = loop.monotonicMillis();
+        for (Batch batch : unsentBatches) {
+            ReadRequest.Builder request = ReadRequest.newBuilder();
+            for (ShardRead read : batch.reads) {
+                request.addQueries(requireNonNull(read).createQuery(nowNanos, nowMs));
+            }
+            long requestId = nextRequestId++;
+            batch.sentAtNanos = nowNanos;
+            batch.sentAtMs = nowMs;
+            sentBatches.put(requestId, batch);
+            openBatchesByNode.remove(batch.node.name);
+            Envelope.Builder envelope =
+                    Envelope.newBuilder().setShard(batch.node.shard).setRequestId(requestId);
+            environment
+                    .network()
+                    .send(batch.node.name, envelope.setReadRequest(request).build());
+        }
+        unsentBatches.clear();
+        scheduleSweep();
+    }
+
+    void receiveReply(NodeState node, long requestId, ReadReply reply) {
+        long nowMs = loop.monotonicMillis();
+        node.recordHints(reply, nowMs);
+        Batch batch = sentBatches.get(requestId);
+        if (batch == null || !batch.node.equals(node)) {
+            return;
+        }
+        if (!batch.acknowledged) {
+            batch.acknowledged = true;
+            node.recordRoundTrip(loop.nanoTime() - batch.sentAtNanos);
+        }
+        for (ReadResult result : reply.getResultsList()) {
+            ShardRead read = endAttempt(batch, result.getIndex(), result.getStatus() != ReadResult.Status.OVERLOADED);
+            if (read != null && !read.finished) {
+                handleResult(read, batch, result, nowMs);
+            }
+        }
+        if (batch.openCount == 0) {
+            sentBatches.remove(requestId);
+        }
+    }
+
+    /** Returns the read whose attempt this ends, or null if the attempt had ended before. */
+    private @Nullable ShardRead endAttempt(Batch batch, int index, boolean accepted) {
+        ShardRead read = batch.reads.set(index, null);
+        if (read != null) {
+            batch.openCount--;
+            batch.node.outstandingReadCount--;
+            read.openAttemptCount--;
+            if (batch.toPrimary) {
+                batch.node.throttle.recordOutcome(accepted);
+            }
+        }
+        return read;
+    }
+
+    private void handleResult(ShardRead read, Batch batch, ReadResult result, long nowMs) {
+        switch (result.getStatus()) {
+            case FOUND, NOT_FOUND -> {
+                finishRead(read);
+                // A claim that exists is the first half of a read.
+                if (result.getClaimAccountId().isEmpty()) {
+                    (batch.toPrimary ? primaryAnswers : followerAnswers).increment();
+                }
+                read.listener.onAnswer(result, batch.node.name);
+            }
+            case TOKEN_LOST -> failRead(read, RouterError.createTokenLost(read.shard, result.getLedgerEpoch()));
+            case TOKEN_INVALID -> failRead(read, RouterError.createInvalidToken(read.shard));
+            case TOKEN_NOT_REACHED, TOO_STALE, OVERLOADED, UNAVAILABLE, UNRECOGNIZED -> {
+                read.recordRefusal(result.getStatus(), nowMs - batch.sentAtMs);
+                routeRead(read, nowMs);
+            }
+        }
+    }
+
+    private void scheduleSweep() {
+        if (!sweepScheduled && !sentBatches.isEmpty()) {
+            sweepScheduled = true;
+            loop.schedule(SWEEP_INTERVAL_MS, () -> {
+                sweepScheduled = false;
+                sweepBatches();
+                scheduleSweep();
+            });
+        }
+    }
+
+    /** Hedges late attempts and ends expired ones. New attempts go to unsent batches, so the iteration is safe. */
+    private void sweepBatches() {
+        long nowMs = loop.monotonicMillis();
+        Iterator<Batch> batches = sentBatches.values().iterator();
+        while (batches.hasNext()) {
+            Batch batch = batches.next();
+            double lateAfterMs =
+                    2 * batch.node.getRoundTripMs() + (batch.acknowledged ? RESULT_SLACK_MS : HEDGE_SLACK_MS);
+            if (!batch.hedged && !batch.toPrimary && nowMs - batch.sentAtMs > lateAfterMs) {
+                hedgeBatch(batch, nowMs);
+            }
+            if (nowMs >= batch.firstDeadlineMs) {
+                expireAttempts(batch, nowMs);
+            }
+            if (batch.openCount == 0) {
+                batches.remove();
+            }
+        }
+    }
+
+    private void hedgeBatch(Batch batch, long nowMs) {
+        batch.hedged = true;
+        batch.node.suspected |= !batch.acknowledged;
+        for (ShardRead read : batch.reads) {
+            if (read != null && !read.finished) {
+                hedges.increment();
+                routeRead(read, nowMs);
+            }
+        }
+    }
+
+    private void expireAttempts(Batch batch, long nowMs) {
+        batch.firstDeadlineMs = Long.MAX_VALUE;
+        for (int index = 0; index < batch.reads.size(); index++) {
+            ShardRead read = batch.reads.get(index);
+            if (read != null && nowMs < read.deadlineMs) {
+                batch.firstDeadlineMs = Math.min(batch.firstDeadlineMs, read.deadlineMs);
+            } else if (endAttempt(batch, index, false) != null && !requireNonNull(read).finished) {
+                read.lastRefusal = ReadResult.Status.UNAVAILABLE;
+                refuseRead(read);
+            }
+        }
+    }
+
+    private void refuseRead(ShardRead read) {
+        RouterError error = RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
+        refusalCounters
+                .computeIfAbsent(
+                        error.code(),
+                        code -> environment
+                                .metrics()
+                                .counter(
+                                        "payoutdb.router.reads.refused",
+                                        "code",
+                                        code.name().toLowerCase(Locale.ROOT)))
+                .increment();
+        failRead(read, error);
+    }
+
+    private void failRead(ShardRead read, RouterError error) {
+        finishRead(read);
+        read.listener.onError(error);
+    }
+
+    private void finishRead(ShardRead read) {
+        read.finished = true;
+        pendingCount--;
+    }
+}

@@ -1,0 +1,42 @@
+package dev.payoutdb.server.router;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Refuses reads at the router while a primary sheds them, so that even its refusals cost the primary little. It sends
+ * at most {@link #HEADROOM} times what the primary recently accepted. Only an answer counts as accepted, so timeouts
+ * never raise the limit.
+ */
+final class ReadThrottle {
+    private static final double HEADROOM = 1.25;
+    /** Lets a few reads through however bad the past was, so that a recovery is noticed. */
+    private static final double MIN_ALLOWANCE = 20;
+
+    private static final long HALF_LIFE_MS = 250;
+
+    private double offeredCount;
+    private double acceptedCount;
+    private long decayedAtMs;
+
+    /** Returns whether to send a read. If so, {@link #recordOutcome} must follow. */
+    boolean admitRead(long nowMs, RandomGenerator random) {
+        long halfLives = (nowMs - decayedAtMs) / HALF_LIFE_MS;
+        if (halfLives != 0) {
+            double factor = Math.pow(0.5, (double) Math.abs(halfLives));
+            offeredCount *= factor;
+            acceptedCount *= factor;
+            decayedAtMs = nowMs;
+        }
+        double allowance = HEADROOM * acceptedCount + MIN_ALLOWANCE;
+        if (offeredCount <= allowance || random.nextDouble() * offeredCount < allowance) {
+            return true;
+        }
+        offeredCount++;
+        return false;
+    }
+
+    void recordOutcome(boolean accepted) {
+        offeredCount++;
+        acceptedCount += accepted ? 1 : 0;
+    }
+}

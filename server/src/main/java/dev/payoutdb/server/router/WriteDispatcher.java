@@ -1,0 +1,61 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Holds a router's write channels, and bounds the writes that are in progress. */
+final class WriteDispatcher {
+    private static final int MAX_PENDING_COUNT = 100_000;
+    private static final long MAX_PENDING_BYTES = 64 << 20;
+    /** Leaves room for the other shards while one is unavailable. */
+    private static final int MAX_PENDING_COUNT_PER_SHARD = 30_000;
+
+    private final List<WriteChannel> claimChannels = new ArrayList<>();
+    private final List<WriteChannel> payoutChannels = new ArrayList<>();
+    private final int[] pendingCountByShard;
+    private int pendingCount;
+    private long pendingBytes;
+
+    WriteDispatcher(Environment environment, NodeDirectory directory) {
+        pendingCountByShard = new int[environment.getTopology().getShardCount()];
+        for (int shard = 0; shard < pendingCountByShard.length; shard++) {
+            claimChannels.add(new WriteChannel(environment, directory, shard, WriteStage.CLAIM));
+            payoutChannels.add(new WriteChannel(environment, directory, shard, WriteStage.PAYOUT));
+        }
+    }
+
+    WriteChannel getChannel(WriteStage stage, int shard) {
+        return (stage == WriteStage.CLAIM ? claimChannels : payoutChannels).get(shard);
+    }
+
+    /** Returns whether there is room for {@code write}. If so, {@link #releaseWrite} must follow. */
+    boolean admitWrite(PendingWrite write) {
+        if (pendingCount >= MAX_PENDING_COUNT
+                || pendingBytes >= MAX_PENDING_BYTES
+                || pendingCountByShard[write.claimShard] >= MAX_PENDING_COUNT_PER_SHARD
+                || pendingCountByShard[write.accountShard] >= MAX_PENDING_COUNT_PER_SHARD) {
+            return false;
+        }
+        countWrite(write, 1);
+        return true;
+    }
+
+    void releaseWrite(PendingWrite write) {
+        countWrite(write, -1);
+    }
+
+    private void countWrite(PendingWrite write, int sign) {
+        pendingCount += sign;
+        pendingBytes += (long) sign * write.body.size();
+        pendingCountByShard[write.accountShard] += sign;
+        if (write.claimShard != write.accountShard) {
+            pendingCountByShard[write.claimShard] += sign;
+        }
+    }
+
+    void onPrimaryChanged(int shard) {
+        claimChannels.get(shard).onPrimaryChanged();
+        payoutChannels.get(shard).onPrimaryChanged();
+    }
+}
