@@ -1,0 +1,243 @@
+package dev.payoutdb.server.commit;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.shard.LogSummaries;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit rule and the heartbeat of one epoch. A chunk is committed when the primary has fsynced it, two witnesses
+ * have fsynced the evidence up to it, and one witness has fsynced its bodies. Nothing counts as committed before the
+ * epoch start does.
+ */
+public final class WitnessQuorum {
+    /** How long a commit waits for the nearest witness's bodies before all witnesses get them. */
+    private static final long BODY_TIMEOUT_MS = 30;
+
+    private static final long BODY_RESEND_INTERVAL_MS = 250;
+    private static final long BODY_FALLBACK_DURATION_MS = 1_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final Leadership leadership;
+    private final WitnessRetention retention;
+    private final List<WitnessLink> links = new ArrayList<>();
+    private final @Nullable WitnessLink bodyLink;
+    private final long epochStartPosition;
+
+    /** The first positions of the uncommitted chunks whose bodies no witness has acknowledged. */
+    private final TreeSet<Long> chunksAwaitingBodies = new TreeSet<>();
+
+    private Runnable onRoundConfirmed = () -> {};
+    private long durablePosition;
+    private long round;
+    private long bodyFallbackUntilMs = ShardContext.NEVER_MS;
+    private long lastBodyResendAtMs = ShardContext.NEVER_MS;
+    private boolean bodyCheckScheduled;
+    private long committedAtLastHeartbeat;
+    private long heartbeatRound;
+    private boolean heartbeatSynced;
+    private long completedHeartbeat;
+    private long lastHeartbeatAtMs;
+
+    public WitnessQuorum(ShardContext context, Scope scope, Leadership leadership, WitnessRetention retention) {
+        this.context = context;
+        this.scope = scope;
+        this.leadership = leadership;
+        this.retention = retention;
+        LogSummary ownLog = context.getLog().getSummary();
+        epochStartPosition = ownLog.getEndPosition();
+        lastHeartbeatAtMs = context.getMonotonicMs();
+        for (String witness : context.getWitnesses(leadership.shardRecord().getWitnessGroup())) {
+            LogSummary sealedLog = leadership.sealedLogs().get(witness);
+            long commonPosition = sealedLog == null
+                    ? LogSummaries.NO_COMMON_POSITION
+                    : LogSummaries.findCommonPosition(ownLog, sealedLog);
+            links.add(new WitnessLink(
+                    context,
+                    witness,
+                    commonPosition == LogSummaries.NO_COMMON_POSITION ? epochStartPosition - 1 : commonPosition));
+        }
+        bodyLink = links.stream()
+                .filter(link -> context.isInOwnSite(link.getName()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    void start(Runnable onRoundConfirmed) {
+        this.onRoundConfirmed = onRoundConfirmed;
+        scope.repeat(context.getSetting(Setting.HEARTBEAT_INTERVAL_MS), this::sendHeartbeat);
+    }
+
+    public List<WitnessLink> getLinks() {
+        return Collections.unmodifiableList(links);
+    }
+
+    public long getEpochStartPosition() {
+        return epochStartPosition;
+    }
+
+    public long getCompletedHeartbeat() {
+        return completedHeartbeat;
+    }
+
+    /** Returns the time since a heartbeat last completed. */
+    public long getSilenceMs() {
+        return context.getMonotonicMs() - lastHeartbeatAtMs;
+    }
+
+    public long countFencedWitnesses() {
+        return links.stream().filter(WitnessLink::isFenced).count();
+    }
+
+    /** Returns the round that the next {@link #replicate} begins. */
+    long getNextRound() {
+        return round + 1;
+    }
+
+    /** Returns the last round in which two witnesses confirmed this epoch. */
+    long getConfirmedRound() {
+        return getQuorumValue(WitnessLink::getConfirmedRound);
+    }
+
+    void appendChunk(LogChunk chunk) {
+        context.getLog().append(chunk);
+        if (!chunk.getBodies().isEmpty()) {
+            chunksAwaitingBodies.add(chunk.getFirstPosition());
+        }
+    }
+
+    /** Begins a round: fsyncs the log, and sends it to the witnesses at the same time. */
+    void replicate() {
+        round++;
+        links.forEach(this::sendAppend);
+        links.forEach(this::sendBacklog);
+        long endPosition = context.getLog().getEnd().getPosition();
+        if (endPosition > durablePosition) {
+            context.logStore().sync(scope.guard(() -> {
+                durablePosition = endPosition;
+                advanceCommit();
+            }));
+        }
+    }
+
+    private void sendBacklog(WitnessLink link) {
+        while (link.canSendChunks()) {
+            sendAppend(link);
+        }
+    }
+
+    private void sendAppend(WitnessLink link) {
+        WitnessAppend.Builder append = WitnessAppend.newBuilder()
+                .setGrant(leadership.shardRecord().getGrant())
+                .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
+                .setRound(round)
+                .setCompletedHeartbeat(completedHeartbeat)
+                .setTrimPosition(retention.getTrimPosition(link.getName()));
+        boolean withBodies =
+                bodyLink == null || link.equals(bodyLink) || context.getMonotonicMs() < bodyFallbackUntilMs;
+        link.send(append, withBodies, retention.mayDiscardLog(link.getName()));
+    }
+
+    public void receive(String witness, Envelope envelope) {
+        WitnessAppendReply reply = envelope.getWitnessAppendReply();
+        for (WitnessLink link : links) {
+            if (link.getName().equals(witness) && reply.getEpoch() == leadership.getEpoch()) {
+                link.receive(envelope.getRequestId(), reply);
+                if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {
+                    chunksAwaitingBodies
+                            .subSet(reply.getBodiesAfterPosition(), false, reply.getMatchedPosition(), true)
+                            .clear();
+                }
+                if (reply.getResult() != WitnessAppendReply.Result.FULL) {
+                    sendBacklog(link);
+                }
+                completeHeartbeat();
+                advanceCommit();
+                onRoundConfirmed.run();
+            }
+        }
+    }
+
+    private void advanceCommit() {
+        long evidencePosition = Math.min(durablePosition, getQuorumValue(WitnessLink::getMatchedPosition));
+        long bodyPosition = chunksAwaitingBodies.isEmpty() ? Long.MAX_VALUE : chunksAwaitingBodies.first() - 1;
+        if (bodyPosition < evidencePosition) {
+            scheduleBodyCheck(bodyPosition + 1);
+        }
+        long position = Math.min(evidencePosition, bodyPosition);
+        if (position >= epochStartPosition && position > context.getLog().getCommittedPosition()) {
+            context.stateMachine().commitThrough(position);
+        }
+    }
+
+    /** Sends the bodies to all witnesses if the chunk at {@code firstPosition} is still without them soon. */
+    private void scheduleBodyCheck(long firstPosition) {
+        if (bodyCheckScheduled) {
+            return;
+        }
+        bodyCheckScheduled = true;
+        scope.schedule(
+                Math.max(BODY_TIMEOUT_MS, lastBodyResendAtMs + BODY_RESEND_INTERVAL_MS - context.getMonotonicMs()),
+                () -> {
+                    bodyCheckScheduled = false;
+                    if (chunksAwaitingBodies.contains(firstPosition)) {
+                        lastBodyResendAtMs = context.getMonotonicMs();
+                        bodyFallbackUntilMs = lastBodyResendAtMs + BODY_FALLBACK_DURATION_MS;
+                        links.forEach(link -> link.resendAfter(firstPosition - 1));
+                        links.forEach(this::sendBacklog);
+                    }
+                    advanceCommit();
+                });
+    }
+
+    /** A heartbeat passes through the whole commit path, so a stuck disk or a one-way partition counts as silence. */
+    private void sendHeartbeat() {
+        if (bodyLink != null && bodyLink.getMatchedPosition() < committedAtLastHeartbeat) {
+            bodyFallbackUntilMs = context.getMonotonicMs() + BODY_FALLBACK_DURATION_MS;
+        }
+        committedAtLastHeartbeat = context.getLog().getCommittedPosition();
+        if (heartbeatRound == 0) {
+            heartbeatRound = getNextRound();
+            heartbeatSynced = false;
+            context.getLog().markCommitted(committedAtLastHeartbeat);
+            context.logStore().sync(scope.guard(() -> {
+                heartbeatSynced = true;
+                completeHeartbeat();
+            }));
+        }
+        replicate();
+    }
+
+    private void completeHeartbeat() {
+        if (heartbeatRound == 0 || !heartbeatSynced || getConfirmedRound() < heartbeatRound) {
+            return;
+        }
+        boolean isLate = getSilenceMs() > 3 * context.getSetting(Setting.HEARTBEAT_INTERVAL_MS);
+        heartbeatRound = 0;
+        completedHeartbeat++;
+        lastHeartbeatAtMs = context.getMonotonicMs();
+        if (isLate) {
+            // After a pause the witnesses are close to reporting silence, so the news cannot wait for the next round.
+            replicate();
+        }
+    }
+
+    /** Returns the highest value that two of the three witnesses have reached. */
+    private long getQuorumValue(ToLongFunction<WitnessLink> property) {
+        long first = property.applyAsLong(links.get(0));
+        long second = property.applyAsLong(links.get(1));
+        return Math.clamp(property.applyAsLong(links.get(2)), Math.min(first, second), Math.max(first, second));
+    }
+}

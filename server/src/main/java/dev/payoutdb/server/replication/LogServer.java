@@ -1,0 +1,136 @@
+package dev.payoutdb.server.replication;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.ChunkPage;
+import dev.payoutdb.core.proto.ChunkRead;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Fetch;
+import dev.payoutdb.core.proto.FetchReply;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.shard.ChunkPages;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.IndexEntry;
+import dev.payoutdb.server.state.StateListener;
+import dev.payoutdb.server.state.TokenCheck;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/** Serves a node's committed log to followers, and its bodies to a reconciling primary. Every node runs one. */
+public final class LogServer implements StateListener {
+    private static final long FETCH_HOLD_MS = 500;
+    private static final int STATE_BODY_PAGE_ENTRIES = 2_000;
+
+    private record HeldFetch(Envelope request, long receivedAtMs) {}
+
+    private final ShardContext context;
+    private final Predicate<String> mayReload;
+    private final LongSupplier trimPosition;
+
+    /** Each follower's newest fetch, which replaces its older ones. */
+    private final Map<String, HeldFetch> heldFetches = new TreeMap<>();
+
+    /**
+     * Creates the server.
+     *
+     * @param mayReload whether a follower may discard its data, because no ledger still needs a body from it
+     */
+    public LogServer(ShardContext context, Predicate<String> mayReload, LongSupplier trimPosition) {
+        this.context = context;
+        this.mayReload = mayReload;
+        this.trimPosition = trimPosition;
+    }
+
+    public void receiveFetch(String follower, Envelope request) {
+        heldFetches.put(follower, new HeldFetch(request, context.getMonotonicMs()));
+        answerFetches();
+    }
+
+    @Override
+    public void onApplied() {
+        answerFetches();
+    }
+
+    /** Answers the fetches for which there are chunks, and those that have waited long enough. */
+    public void answerFetches() {
+        if (!context.getState().isReloading()) {
+            heldFetches.entrySet().removeIf(entry -> answerFetch(entry.getKey(), entry.getValue()));
+        }
+    }
+
+    private boolean answerFetch(String follower, HeldFetch held) {
+        Fetch fetch = held.request().getFetch();
+        LogPoint previous = fetch.getCommitted();
+        ShardLog log = context.getLog();
+        long committedPosition = log.getCommittedPosition();
+        boolean isExpired = context.getMonotonicMs() - held.receivedAtMs() >= FETCH_HOLD_MS;
+        boolean isDiverged = context.getState().checkToken(previous) instanceof TokenCheck.Lost;
+        FetchReply.Builder reply =
+                FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
+        if (isDiverged || previous.getPosition() < log.getBase().getPosition()) {
+            if (!mayReload.test(follower)) {
+                return isExpired;
+            }
+            reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
+        } else if (previous.getPosition() < committedPosition
+                && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
+            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
+            reply.addAllChunks(log.read(
+                    previous.getPosition(),
+                    committedPosition,
+                    Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2)));
+        } else if (isExpired) {
+            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
+        } else {
+            return false;
+        }
+        context.send(follower, Protos.createReply(held.request()).setFetchReply(reply));
+        return true;
+    }
+
+    public void receiveChunkRead(String peer, Envelope request) {
+        ChunkRead read = request.getChunkRead();
+        Consumer<ChunkPage> output =
+                page -> context.send(peer, Protos.createReply(request).setChunkPage(page));
+        if (context.getState().isReloading()) {
+            output.accept(ChunkPages.createRefusal(read));
+        } else if (read.getContent() == ChunkRead.Content.BODIES
+                && read.getAfterPosition()
+                        < Math.min(context.getLog().getBase().getPosition(), read.getEndPosition())) {
+            output.accept(readBodiesFromState(read));
+        } else {
+            ChunkPages.read(context.getLog(), read, context.getPageBytes(), output);
+        }
+    }
+
+    /** Reads bodies that lie before the log's base, after a trim or a snapshot. */
+    private ChunkPage readBodiesFromState(ChunkRead read) {
+        long endPosition = Math.min(context.getLog().getBase().getPosition(), read.getEndPosition());
+        List<IndexEntry> entries =
+                context.getState().scanPositions(read.getAfterPosition(), endPosition, STATE_BODY_PAGE_ENTRIES);
+        BodyList.Builder bodies = BodyList.newBuilder();
+        for (IndexEntry entry : entries) {
+            StoredPayout payout = context.getState().getPayout(entry.idempotencyKey());
+            ByteString body = payout.getBody().isEmpty() ? payout.getWithheldBody() : payout.getBody();
+            if (!body.isEmpty()) {
+                bodies.addBodies(body);
+            }
+        }
+        return ChunkPage.newBuilder()
+                .setAfterPosition(read.getAfterPosition())
+                .setThroughPosition(
+                        entries.isEmpty() ? endPosition : entries.getLast().position())
+                .addChunks(LogChunk.newBuilder().setBodies(bodies.build().toByteString()))
+                .setLast(true)
+                .build();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.payoutdb.server.witness;
+
+import com.google.common.collect.Maps;
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.PromiseQuery;
+import dev.payoutdb.core.proto.PromiseReply;
+import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.shard.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Collects the epochs that a starting witness may have promised and forgotten: the coordinator's, read through a
+ * quorum write, and those of both other witnesses. It does without one witness only if the coordinator quorum cannot
+ * have rolled back together with this witness, or an operator has declared the missing witness's site lost.
+ */
+final class EpochAdoption {
+    private static final long RETRY_INTERVAL_MS = 250;
+    private static final long REPLY_TIMEOUT_MS = 5_000;
+    private static final int COORDINATOR_QUORUM = 2;
+
+    private final Environment environment;
+    private final Scope scope;
+    private final Consumer<List<Map<Integer, EpochGrant>>> onComplete;
+    private final Map<String, PromiseReply> witnessReplies = new TreeMap<>();
+    private final Map<String, CoordinatorReply> coordinatorReplies = new TreeMap<>();
+
+    EpochAdoption(Environment environment, Scope scope, Consumer<List<Map<Integer, EpochGrant>>> onComplete) {
+        this.environment = environment;
+        this.scope = scope;
+        this.onComplete = onComplete;
+    }
+
+    void start() {
+        scope.repeat(RETRY_INTERVAL_MS, this::sendQueries);
+    }
+
+    private void sendQueries() {
+        for (ProcessSpec witness : getMissingWitnesses()) {
+            query(
+                    witness.name(),
+                    Envelope.newBuilder().setPromiseQuery(PromiseQuery.getDefaultInstance()),
+                    reply -> witnessReplies.put(witness.name(), reply.getPromiseReply()));
+        }
+        CoordinatorRequest read = CoordinatorRequest.newBuilder()
+                .setReadCluster(
+                        ReadCluster.newBuilder().setThroughQuorumWrite(true).setAllShards(true))
+                .build();
+        for (ProcessSpec coordinator : environment.getTopology().getProcesses(ProcessKind.COORDINATOR)) {
+            query(
+                    coordinator.name(),
+                    Envelope.newBuilder().setCoordinatorRequest(read),
+                    reply -> coordinatorReplies.put(coordinator.name(), reply.getCoordinatorReply()));
+        }
+    }
+
+    private void query(String peer, Envelope.Builder request, Consumer<Envelope> onReply) {
+        scope.request(peer, request, REPLY_TIMEOUT_MS, onReply.andThen(_ -> completeIfSafe()), () -> {});
+    }
+
+    private List<ProcessSpec> getMissingWitnesses() {
+        Topology topology = environment.getTopology();
+        return topology
+                .getWitnesses(topology.getProcess(environment.processName()).witnessGroup())
+                .stream()
+                .filter(witness -> !witness.name().equals(environment.processName())
+                        && !witnessReplies.containsKey(witness.name()))
+                .toList();
+    }
+
+    private void completeIfSafe() {
+        List<ProcessSpec> missing = getMissingWitnesses();
+        boolean hasWitnesses = missing.isEmpty() || (missing.size() == 1 && canOmit(missing.getFirst()));
+        if (coordinatorReplies.isEmpty() || !hasWitnesses) {
+            return;
+        }
+        List<Map<Integer, EpochGrant>> sources = new ArrayList<>();
+        witnessReplies.values().forEach(reply -> sources.add(reply.getPromisesMap()));
+        coordinatorReplies
+                .values()
+                .forEach(reply -> sources.add(Maps.transformValues(reply.getShardsMap(), ShardRecord::getGrant)));
+        scope.close();
+        onComplete.accept(sources);
+    }
+
+    private boolean canOmit(ProcessSpec witness) {
+        return coordinatorReplies.values().stream()
+                                .filter(CoordinatorReply::getContinuous)
+                                .count()
+                        >= COORDINATOR_QUORUM
+                || coordinatorReplies.values().stream()
+                        .flatMap(reply -> reply.getLostSitesList().stream())
+                        .anyMatch(declaration ->
+                                declaration.getLost() && declaration.getSite().equals(witness.site()));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.payoutdb.server.witness;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.PromiseReply;
+import dev.payoutdb.core.proto.WitnessMetadata;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.shard.Messenger;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.storage.log.LogStore;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps the evidence of recent commits and the epoch fence for many shards. It serves no reads and cannot be promoted.
+ *
+ * <p>Every start may be from an old or empty disk. So it first adopts the epochs that it may have forgotten, and what
+ * it lacks proves nothing until a primary has readmitted this incarnation.
+ */
+public final class Witness {
+    private final Environment environment;
+    private final LogStore store;
+    private final Messenger messenger;
+    private final long incarnation;
+    private final Map<Integer, WitnessShard> shards = new TreeMap<>();
+    private boolean serving;
+
+    public Witness(Environment environment, LogStore store) {
+        this.environment = environment;
+        this.store = store;
+        messenger = new Messenger(environment, this::receive);
+        incarnation = environment.createRandomId();
+        for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
+            shards.put(shard, new WitnessShard(environment, store, shard, incarnation));
+        }
+    }
+
+    /** Marks an empty store as a member of a new cluster, which has committed nothing. The caller closes the store. */
+    public static void format(Topology topology, String witnessName, LogStore store) {
+        String group = topology.getProcess(witnessName).witnessGroup();
+        for (int shard = 0; shard < topology.getShardCount(); shard++) {
+            if (topology.getInitialWitnessGroup(shard).equals(group)) {
+                store.getLog(shard)
+                        .setMetadata(WitnessMetadata.newBuilder()
+                                .setAdmittedOnce(true)
+                                .build()
+                                .toByteString());
+            }
+        }
+    }
+
+    public void start() {
+        environment.network().setReceiver(this::receive);
+        Gauge.builder(
+                        "payoutdb.witness.used.capacity.ratio",
+                        () -> (double) store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES))
+                .register(environment.metrics());
+        new EpochAdoption(environment, new Scope(environment.loop(), messenger), this::adoptEpochs).start();
+    }
+
+    /** Returns whether the witness has adopted the current epochs, and so takes part in commits and seals. */
+    public boolean isServing() {
+        return serving;
+    }
+
+    private void adoptEpochs(List<Map<Integer, EpochGrant>> sources) {
+        for (Map<Integer, EpochGrant> promises : sources) {
+            shards.forEach(
+                    (shard, state) -> state.adopt(promises.getOrDefault(shard, EpochGrant.getDefaultInstance())));
+        }
+        store.sync(() -> {
+            shards.values().forEach(WitnessShard::beginServing);
+            serving = true;
+        });
+    }
+
+    private void receive(String peer, Envelope envelope) {
+        switch (envelope.getMessageCase()) {
+            case PROMISE_QUERY ->
+                messenger.send(peer, Protos.createReply(envelope).setPromiseReply(getPromises()));
+            case PROMISE_REPLY, COORDINATOR_REPLY -> messenger.receiveReply(peer, envelope);
+            default -> {
+                WitnessShard shard = shards.get(envelope.getShard());
+                if (serving && shard != null) {
+                    receiveForShard(shard, peer, envelope);
+                }
+            }
+        }
+    }
+
+    private void receiveForShard(WitnessShard shard, String peer, Envelope envelope) {
+        switch (envelope.getMessageCase()) {
+            case WITNESS_APPEND ->
+                shard.append(
+                        envelope.getWitnessAppend(),
+                        reply -> messenger.send(
+                                peer, Protos.createReply(envelope).setWitnessAppendReply(reply)));
+            case SEAL ->
+                shard.seal(
+                        envelope.getSeal(),
+                        status -> messenger.send(
+                                peer, Protos.createReply(envelope).setWitnessStatus(status)));
+            case WITNESS_QUERY ->
+                messenger.send(peer, Protos.createReply(envelope).setWitnessStatus(shard.getStatus()));
+            case CHUNK_READ ->
+                shard.read(
+                        envelope.getChunkRead(),
+                        page -> messenger.send(
+                                peer, Protos.createReply(envelope).setChunkPage(page)));
+            default -> {}
+        }
+    }
+
+    private PromiseReply getPromises() {
+        PromiseReply.Builder reply = PromiseReply.newBuilder();
+        shards.forEach((shard, state) -> reply.putPromises(shard, state.getPromise()));
+        return reply.build();
+    }
+}

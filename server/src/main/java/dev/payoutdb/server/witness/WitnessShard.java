@@ -1,0 +1,216 @@
+package dev.payoutdb.server.witness;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.ChunkPage;
+import dev.payoutdb.core.proto.ChunkRead;
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.Seal;
+import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.proto.WitnessAppendReply.Result;
+import dev.payoutdb.core.proto.WitnessMetadata;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.shard.ChunkPages;
+import dev.payoutdb.storage.log.LogStore;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A witness's promise and evidence for one shard. No reply leaves before what it states is fsynced. */
+final class WitnessShard {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessShard.class);
+
+    private final Environment environment;
+    private final LogStore store;
+    private final int shard;
+    private final ShardLog log;
+    private final long incarnation;
+    private WitnessMetadata metadata;
+
+    /** In memory only, so that every restart needs a new readmission. */
+    private boolean readmitted;
+
+    private boolean heartbeatSeen;
+    private long lastHeartbeatAtMs;
+    private long sealProgress;
+    private long completedHeartbeat;
+
+    WitnessShard(Environment environment, LogStore store, int shard, long incarnation) {
+        this.environment = environment;
+        this.store = store;
+        this.shard = shard;
+        this.incarnation = incarnation;
+        log = store.getLog(shard);
+        metadata = Protos.parse(WitnessMetadata.parser(), log.getMetadata());
+    }
+
+    EpochGrant getPromise() {
+        return metadata.getPromise();
+    }
+
+    /** Takes over a promise that an earlier incarnation may have made. */
+    void adopt(EpochGrant grant) {
+        if (grant.getEpoch() > getPromise().getEpoch()) {
+            saveMetadata(metadata.toBuilder().setPromise(grant));
+        } else if (grant.getEpoch() == getPromise().getEpoch()
+                && grant.getCandidacyId() != getPromise().getCandidacyId()) {
+            // The epoch was issued twice, and it is unknown which candidacy this witness had accepted.
+            saveMetadata(metadata.toBuilder()
+                    .setPromise(getPromise().toBuilder().clearCandidacyId().clearNode()));
+        }
+    }
+
+    void beginServing() {
+        lastHeartbeatAtMs = environment.loop().monotonicMillis();
+    }
+
+    WitnessStatus getStatus() {
+        return WitnessStatus.newBuilder()
+                .setIncarnation(incarnation)
+                .setPromise(getPromise())
+                .setReadmitted(readmitted)
+                .setEmptySinceReadmission(!metadata.getAdmittedOnce())
+                .setLog(log.getSummary())
+                .setSilenceMs(environment.loop().monotonicMillis() - lastHeartbeatAtMs)
+                .setHeartbeatSeen(heartbeatSeen)
+                .setForcedEpoch(metadata.getForcedEpoch())
+                .build();
+    }
+
+    void seal(Seal seal, Consumer<WitnessStatus> reply) {
+        if (acceptGrant(seal.getGrant()) && seal.getProgress() > sealProgress) {
+            sealProgress = seal.getProgress();
+            recordHeartbeat();
+        }
+        WitnessStatus status = getStatus();
+        store.sync(() -> reply.accept(status));
+    }
+
+    /** Raises the promise to {@code grant} if it is newer, and returns whether the promise is now that grant. */
+    private boolean acceptGrant(EpochGrant grant) {
+        if (grant.getEpoch() > getPromise().getEpoch()) {
+            LOG.info("Sealed shard={} for epoch={} of node={}", shard, grant.getEpoch(), grant.getNode());
+            saveMetadata(metadata.toBuilder().setPromise(grant));
+            sealProgress = 0;
+            completedHeartbeat = 0;
+            recordHeartbeat();
+        }
+        return grant.equals(getPromise());
+    }
+
+    private void recordHeartbeat() {
+        heartbeatSeen = true;
+        lastHeartbeatAtMs = environment.loop().monotonicMillis();
+    }
+
+    void append(WitnessAppend append, Consumer<WitnessAppendReply> output) {
+        WitnessAppendReply.Builder reply = WitnessAppendReply.newBuilder()
+                .setEpoch(append.getGrant().getEpoch())
+                .setIncarnation(incarnation)
+                .setRound(append.getRound())
+                .setUsedCapacityPercent(
+                        (int) (100 * store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES)));
+        if (acceptGrant(append.getGrant())) {
+            reply.setResult(appendChunks(append, reply));
+        } else {
+            reply.setResult(Result.FENCED).setPromise(getPromise());
+        }
+        boolean readmits = !readmitted
+                && reply.getResult() == Result.ACCEPTED
+                && append.getReadmitIncarnation() == incarnation
+                && reply.getMatchedPosition() >= append.getReadmitPosition();
+        if (readmits && !metadata.getAdmittedOnce()) {
+            saveMetadata(metadata.toBuilder().setAdmittedOnce(true));
+        }
+        store.sync(() -> {
+            readmitted |= readmits && append.getForcedEpoch() >= metadata.getForcedEpoch();
+            output.accept(reply.setReadmitted(readmitted).build());
+        });
+    }
+
+    private Result appendChunks(WitnessAppend append, WitnessAppendReply.Builder reply) {
+        if (append.getCompletedHeartbeat() > completedHeartbeat) {
+            completedHeartbeat = append.getCompletedHeartbeat();
+            recordHeartbeat();
+        }
+        if (append.getForcedEpoch() > metadata.getForcedEpoch()) {
+            discardLog(append.getForcedEpoch());
+        }
+        LogPoint previous = append.getPrevious();
+        if (!hasRecord(previous.getEpoch(), previous.getPosition())) {
+            if (!append.getResetToPrevious()) {
+                reply.setLog(log.getSummary());
+                return Result.LOG_MISMATCH;
+            }
+            log.reset(previous);
+        }
+        long trimPosition = Math.min(append.getTrimPosition(), previous.getPosition());
+        if (trimPosition > log.getBase().getPosition()) {
+            log.trimThrough(trimPosition);
+        }
+        // A recovery may overfill the witness, because only an active primary can have it trimmed.
+        boolean isRecovering = log.getEnd().getEpoch() < append.getGrant().getEpoch();
+        if (append.getChunksCount() > 0 && reply.getUsedCapacityPercent() >= 100 && !isRecovering) {
+            reply.setLog(log.getSummary());
+            return Result.FULL;
+        }
+        reply.setMatchedPosition(previous.getPosition()).setBodiesAfterPosition(previous.getPosition());
+        for (LogChunk chunk : append.getChunksList()) {
+            storeChunk(chunk);
+            reply.setMatchedPosition(Protos.getLastPosition(chunk));
+            if (chunk.getBodiesMissing()) {
+                reply.setBodiesAfterPosition(reply.getMatchedPosition());
+            }
+        }
+        return Result.ACCEPTED;
+    }
+
+    /** Drops a log that may continue a history which the forced failover abandoned. */
+    private void discardLog(long forcedEpoch) {
+        readmitted = false;
+        saveMetadata(metadata.toBuilder().setAdmittedOnce(false));
+        log.archiveAfter(log.getBase().getPosition());
+        log.reset(LogPoint.getDefaultInstance());
+        saveMetadata(metadata.toBuilder().setForcedEpoch(forcedEpoch));
+    }
+
+    /** Returns whether the log has that record. Trimmed records are committed, so every primary has the same ones. */
+    private boolean hasRecord(long epoch, long position) {
+        return position <= log.getBase().getPosition()
+                || (position <= log.getEnd().getPosition() && log.getEpochAt(position) == epoch);
+    }
+
+    private void storeChunk(LogChunk chunk) {
+        long position = chunk.getFirstPosition();
+        if (!hasRecord(chunk.getEpoch(), position)) {
+            if (position <= log.getEnd().getPosition()) {
+                log.truncateAfter(position - 1);
+            }
+            log.append(chunk);
+        } else if (position > log.getBase().getPosition()
+                && !chunk.getBodiesMissing()
+                && log.areBodiesMissing(position)) {
+            log.restoreBodies(chunk);
+        }
+    }
+
+    /** Serves a recovery read. Bodies need no fence, because the reader checks each against its witnessed hash. */
+    void read(ChunkRead read, Consumer<ChunkPage> output) {
+        boolean isFenced = !read.getGrant().equals(getPromise()) || read.getWitnessIncarnation() != incarnation;
+        if (read.getContent() == ChunkRead.Content.EVIDENCE && isFenced) {
+            output.accept(ChunkPages.createRefusal(read));
+        } else {
+            ChunkPages.read(log, read, Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)), output);
+        }
+    }
+
+    private void saveMetadata(WitnessMetadata.Builder changed) {
+        metadata = changed.build();
+        log.setMetadata(metadata.toByteString());
+    }
+}
