@@ -13,18 +13,16 @@ import java.util.List;
  *     others are the addresses at which it reaches them. Among equally current members the last wins an election, so it
  *     should be the one in the third site.
  * @param clientPort the client port, which is bound to loopback
- * @param certificateFile this member's certificate chain, in PEM
- * @param privateKeyFile its unencrypted PKCS#8 key, in PEM
- * @param authorityFile the certificate, in PEM, of an authority that signs coordinators' certificates and no others
+ * @param keyStoreFile this member's unencrypted PKCS#8 key and its certificate, in PEM
+ * @param trustStoreFile the certificate, in PEM, of an authority that signs coordinators' certificates and no others
  */
 public record EnsembleConfig(
         int memberIndex,
         Path dataDirectory,
         List<Member> members,
         int clientPort,
-        Path certificateFile,
-        Path privateKeyFile,
-        Path authorityFile) {
+        Path keyStoreFile,
+        Path trustStoreFile) {
     public static final int MEMBER_COUNT = 3;
 
     public record Member(String host, int quorumPort, int electionPort) {}

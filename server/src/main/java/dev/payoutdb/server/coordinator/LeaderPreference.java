@@ -1,0 +1,49 @@
+package dev.payoutdb.server.coordinator;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the leadership to the last member, which is in the third site, so that the loss of a region needs no ZooKeeper
+ * election before its shards can fail over. Another leader steps down when all three members are synced and idle; the
+ * last member then wins the tie.
+ */
+final class LeaderPreference {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderPreference.class);
+    private static final long REQUIRED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Each election stops writes for most of a second, so an unstable third site must not cause many. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final EnsemblePeer peer;
+    private long lastZxid;
+    private long idleSinceNanos;
+    private long notBeforeNanos;
+
+    LeaderPreference(EnsemblePeer peer, long nowNanos) {
+        this.peer = peer;
+        this.idleSinceNanos = nowNanos;
+        this.notBeforeNanos = nowNanos;
+    }
+
+    void stepDownIfDue(long nowNanos) {
+        Leader leader = peer.leader;
+        if (leader == null || !peer.isServing() || peer.getMyId() == EnsembleConfig.MEMBER_COUNT) {
+            idleSinceNanos = nowNanos;
+            return;
+        }
+        List<LearnerHandler> followers = leader.getForwardingFollowers();
+        long syncedCount = followers.stream().filter(LearnerHandler::synced).count();
+        if (syncedCount < EnsembleConfig.MEMBER_COUNT - 1 || leader.getLastProposed() != lastZxid) {
+            lastZxid = leader.getLastProposed();
+            idleSinceNanos = nowNanos;
+        } else if (nowNanos - idleSinceNanos >= REQUIRED_IDLE_NANOS && nowNanos - notBeforeNanos >= 0) {
+            LOG.info("ZooKeeper serverId={} steps down in favor of the last member", peer.getMyId());
+            notBeforeNanos = nowNanos + MIN_INTERVAL_NANOS;
+            followers.forEach(LearnerHandler::shutdown);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package dev.payoutdb.server.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Two client sessions with the embedded member: ZooKeeper holds a session's reads behind its pending writes, so reads
+ * have their own. They are replaced, never resumed, because the client sleeps 1 to 2 s before it reconnects.
+ *
+ * <p>Every znode is a child of the root, and its value is a format version byte followed by the content.
+ */
+final class LocalSessions {
+    static final int ABSENT_VERSION = -1;
+
+    private static final byte FORMAT_VERSION = 1;
+    private static final long CONNECT_TIMEOUT_MS = 3_000;
+
+    /** The content of a znode. An absent znode has empty content and {@link #ABSENT_VERSION}. */
+    record VersionedValue(ByteString content, int version) {}
+
+    private final CountDownLatch connectResults = new CountDownLatch(2);
+    private final ZooKeeper reader;
+    private final ZooKeeper writer;
+    private volatile boolean broken;
+
+    LocalSessions(EnsembleConfig config) throws IOException {
+        ZKClientConfig clientConfig = new ZKClientConfig();
+        EnsembleProperties.createTlsProperties(config, "zookeeper.ssl.").forEach(clientConfig::setProperty);
+        clientConfig.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+        clientConfig.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        clientConfig.setProperty(
+                ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, "org.apache.zookeeper.ClientCnxnSocketNetty");
+        String address = "127.0.0.1:" + config.clientPort();
+        reader = new ZooKeeper(address, EnsembleProperties.SESSION_TIMEOUT_MS, this::handleEvent, clientConfig);
+        writer = new ZooKeeper(address, EnsembleProperties.SESSION_TIMEOUT_MS, this::handleEvent, clientConfig);
+    }
+
+    /** Waits until both sessions are connected, and returns false if they are not. */
+    boolean awaitConnection() throws InterruptedException {
+        return connectResults.await(CONNECT_TIMEOUT_MS, TimeUnit.MILLISECONDS) && !broken;
+    }
+
+    boolean isBroken() {
+        return broken;
+    }
+
+    VersionedValue readValue(String name) throws KeeperException, InterruptedException {
+        Stat stat = new Stat();
+        try {
+            byte[] value = reader.getData("/" + name, false, stat);
+            return new VersionedValue(decodeValue(name, value), stat.getVersion());
+        } catch (KeeperException.NoNodeException _) {
+            return new VersionedValue(ByteString.EMPTY, ABSENT_VERSION);
+        }
+    }
+
+    /** Returns the content of each znode whose name passes {@code filter}, sorted by name. */
+    Map<String, ByteString> readValues(Predicate<String> filter) throws KeeperException, InterruptedException {
+        List<String> names =
+                reader.getChildren("/", false).stream().filter(filter).toList();
+        List<OpResult> results = names.isEmpty()
+                ? List.of()
+                : reader.multi(
+                        names.stream().map(name -> Op.getData("/" + name)).toList());
+        Map<String, ByteString> values = new TreeMap<>();
+        for (int i = 0; i < names.size(); i++) {
+            if (results.get(i) instanceof OpResult.ErrorResult error) {
+                throw KeeperException.create(KeeperException.Code.get(error.getErr()), names.get(i));
+            }
+            values.put(names.get(i), decodeValue(names.get(i), ((OpResult.GetDataResult) results.get(i)).getData()));
+        }
+        return values;
+    }
+
+    /** Writes the znode through a quorum if it still has {@code expectedVersion}, and returns whether it had. */
+    boolean compareAndSet(String name, int expectedVersion, ByteString content)
+            throws KeeperException, InterruptedException {
+        byte[] value = Bytes.concat(new byte[] {FORMAT_VERSION}, content.toByteArray());
+        try {
+            if (expectedVersion == ABSENT_VERSION) {
+                writer.create("/" + name, value, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            } else {
+                writer.setData("/" + name, value, expectedVersion);
+            }
+            return true;
+        } catch (KeeperException.NodeExistsException | KeeperException.BadVersionException _) {
+            return false;
+        }
+    }
+
+    /** Commits an empty write. ZooKeeper's own sync is not a quorum operation, so a deposed leader can answer it. */
+    void writeBarrier() throws KeeperException, InterruptedException {
+        writer.setData("/", new byte[0], -1);
+    }
+
+    /** Closes the sessions on other threads, because closing a disconnected one waits for its reconnection delay. */
+    void closeInBackground() {
+        broken = true;
+        for (ZooKeeper session : List.of(reader, writer)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    session.close();
+                } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                }
+            });
+        }
+    }
+
+    private void handleEvent(WatchedEvent event) {
+        if (event.getState() != KeeperState.SyncConnected) {
+            broken = true;
+            connectResults.countDown();
+        }
+        connectResults.countDown();
+    }
+
+    private static ByteString decodeValue(String name, byte[] value) {
+        checkState(
+                value.length > 0 && value[0] == FORMAT_VERSION,
+                "znode=/%s does not have formatVersion=%s. Run the release that wrote it.",
+                name,
+                FORMAT_VERSION);
+        return ByteString.copyFrom(value, 1, value.length - 1);
+    }
+}

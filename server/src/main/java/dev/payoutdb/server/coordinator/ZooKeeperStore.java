@@ -1,0 +1,253 @@
+package dev.payoutdb.server.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.ShardRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link CoordinationStore} on an embedded member of a three-member ZooKeeper ensemble. Each operation blocks its own
+ * virtual thread, and starts again from its first read after a connection loss.
+ */
+public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
+
+    private static final String SHARD_PREFIX = "shard-";
+    private static final String SITE_PREFIX = "site-";
+    /** Long enough to span an election. Senders repeat what is dropped. */
+    private static final long OPERATION_TIMEOUT_MS = 2_000;
+
+    private static final int MAX_PENDING_OPERATIONS = 4_096;
+    private static final long RETRY_DELAY_MS = 5;
+    private static final long MAINTENANCE_INTERVAL_MS = 10;
+    private static final long CONTACT_INTERVAL_MS = 200;
+
+    @FunctionalInterface
+    private interface Operation<T> {
+        T run(LocalSessions sessions) throws KeeperException, InterruptedException;
+    }
+
+    private final EnsembleConfig config;
+    private final EnsembleMember member;
+    private final ContactProof contactProof;
+    private final Semaphore operationPermits = new Semaphore(MAX_PENDING_OPERATIONS);
+    private final List<Thread> backgroundThreads;
+    private volatile @Nullable LocalSessions sessions;
+    private volatile boolean closed;
+
+    private ZooKeeperStore(EnsembleConfig config) {
+        this.config = config;
+        this.member = EnsembleMember.start(config);
+        this.contactProof = new ContactProof(config.memberIndex());
+        this.backgroundThreads = List.of(
+                Thread.ofPlatform().name("coordinator-sessions").daemon().unstarted(this::maintainSessions),
+                Thread.ofPlatform().name("coordinator-contact").daemon().unstarted(this::maintainContact));
+    }
+
+    /**
+     * Makes the new {@code dataDirectory} a founding member of a new, empty ensemble. No member of an earlier ensemble
+     * may run with it. A member that replaces a lost one is not formatted: it starts empty and syncs before it votes.
+     */
+    public static void format(Path dataDirectory) {
+        EnsembleMember.formatDirectory(dataDirectory);
+    }
+
+    /**
+     * Starts the member, without waiting for a quorum. ZooKeeper takes its TLS files from system properties, so members
+     * that share a JVM must share an authority.
+     */
+    public static ZooKeeperStore start(EnsembleConfig config) {
+        ZooKeeperStore store = new ZooKeeperStore(config);
+        store.backgroundThreads.forEach(Thread::start);
+        return store;
+    }
+
+    /** Returns whether this member is part of a quorum and takes requests. */
+    public boolean isConnected() {
+        return findSessions() != null;
+    }
+
+    public boolean isLeader() {
+        return member.getPeer().leader != null && member.getPeer().isServing();
+    }
+
+    @Override
+    public boolean isContinuous() {
+        return contactProof.isProven();
+    }
+
+    @Override
+    public void takeEpoch(int shard, ShardRecord record, Consumer<ShardRecord> onResult) {
+        String name = SHARD_PREFIX + shard;
+        submitOperation(onResult, current -> {
+            // The local read may be stale. Then either the write fails, or the read already shows a sufficient epoch.
+            // That is also how a retry finds its own write, whose reply was lost.
+            while (true) {
+                LocalSessions.VersionedValue value = current.readValue(name);
+                ShardRecord stored = Protos.parse(ShardRecord.parser(), value.content());
+                if (stored.getGrant().getEpoch() >= record.getGrant().getEpoch()) {
+                    return stored;
+                }
+                if (current.compareAndSet(name, value.version(), record.toByteString())) {
+                    return record;
+                }
+            }
+        });
+    }
+
+    @Override
+    public void declareSite(DeclareSite declaration, Runnable onStored) {
+        String name = SITE_PREFIX
+                + HexFormat.of().formatHex(declaration.getSiteBytes().toByteArray());
+        submitOperation(_ -> onStored.run(), current -> {
+            while (true) {
+                if (current.compareAndSet(name, current.readValue(name).version(), declaration.toByteString())) {
+                    return declaration;
+                }
+            }
+        });
+    }
+
+    @Override
+    public void readCluster(boolean throughQuorumWrite, Consumer<CoordinatorReply> onResult) {
+        submitOperation(onResult, current -> {
+            if (throughQuorumWrite) {
+                current.writeBarrier();
+            }
+            return decodeCluster(
+                    current.readValues(name -> name.startsWith(SHARD_PREFIX) || name.startsWith(SITE_PREFIX)));
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        backgroundThreads.forEach(Thread::interrupt);
+        backgroundThreads.forEach(Uninterruptibles::joinUninterruptibly);
+        member.close();
+    }
+
+    private static CoordinatorReply decodeCluster(Map<String, ByteString> values) {
+        CoordinatorReply.Builder reply = CoordinatorReply.newBuilder();
+        values.forEach((name, content) -> {
+            if (name.startsWith(SHARD_PREFIX)) {
+                int shard = Integer.parseInt(name.substring(SHARD_PREFIX.length()));
+                reply.putShards(shard, Protos.parse(ShardRecord.parser(), content));
+            } else {
+                DeclareSite declaration = Protos.parse(DeclareSite.parser(), content);
+                if (declaration.getLost()) {
+                    reply.addLostSites(declaration);
+                }
+            }
+        });
+        return reply.build();
+    }
+
+    private <T> void submitOperation(Consumer<T> onResult, Operation<T> operation) {
+        if (!operationPermits.tryAcquire()) {
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                runOperation(operation).filter(_ -> !closed).ifPresent(onResult);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } finally {
+                operationPermits.release();
+            }
+        });
+    }
+
+    /** Returns the result, or nothing if no attempt that began before the timeout succeeded. */
+    private <T> Optional<T> runOperation(Operation<T> operation) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(OPERATION_TIMEOUT_MS);
+        while (!closed && System.nanoTime() - deadlineNanos < 0) {
+            LocalSessions current = findSessions();
+            if (current != null) {
+                try {
+                    return Optional.of(operation.run(current));
+                } catch (KeeperException e) {
+                    LOG.debug("A ZooKeeper operation failed with code={}", e.code());
+                }
+            }
+            Thread.sleep(RETRY_DELAY_MS);
+        }
+        return Optional.empty();
+    }
+
+    private @Nullable LocalSessions findSessions() {
+        LocalSessions current = sessions;
+        return current == null || current.isBroken() ? null : current;
+    }
+
+    /** Opens new sessions as soon as the member serves, so that no request waits for a handshake. */
+    private void maintainSessions() {
+        LeaderPreference leaderPreference = new LeaderPreference(member.getPeer(), System.nanoTime());
+        try {
+            while (!closed) {
+                checkState(member.getPeer().isAlive(), "The ZooKeeper server has stopped");
+                if (member.getPeer().isServing()) {
+                    useNewSessions(leaderPreference);
+                }
+                Thread.sleep(MAINTENANCE_INTERVAL_MS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot create a ZooKeeper client", e);
+        }
+    }
+
+    /** Returns when the sessions have broken. */
+    private void useNewSessions(LeaderPreference leaderPreference) throws IOException, InterruptedException {
+        LocalSessions current = new LocalSessions(config);
+        try {
+            if (current.awaitConnection()) {
+                sessions = current;
+                LOG.info("ZooKeeper memberIndex={} is in a quorum, leader={}", config.memberIndex(), isLeader());
+                while (!current.isBroken() && !closed) {
+                    leaderPreference.stepDownIfDue(System.nanoTime());
+                    Thread.sleep(MAINTENANCE_INTERVAL_MS);
+                }
+                LOG.info("ZooKeeper memberIndex={} has left its quorum", config.memberIndex());
+            }
+        } finally {
+            current.closeInBackground();
+        }
+    }
+
+    private void maintainContact() {
+        try {
+            while (!closed) {
+                runOperation(current -> {
+                    contactProof.exchangeNonces(current);
+                    return contactProof;
+                });
+                Thread.sleep(CONTACT_INTERVAL_MS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
