@@ -28,6 +28,7 @@ public final class LogFetcher {
     private final SnapshotLoader snapshotLoader;
     private Cancellable nextFetch = () -> {};
     private boolean awaitingReply;
+    private boolean madeProgress;
     private long requestId;
     private long lastFetchAtMs = ShardContext.NEVER_MS;
 
@@ -62,6 +63,7 @@ public final class LogFetcher {
             return;
         }
         awaitingReply = true;
+        madeProgress = false;
         lastFetchAtMs = context.getMonotonicMs();
         context.send(
                 source.get(),
@@ -74,6 +76,11 @@ public final class LogFetcher {
             maxBytes = Math.max(maxBytes / 2, context.getPageBytes() / 16);
             fetch();
         });
+    }
+
+    /** Returns whether the last fetch brought chunks. */
+    public boolean madeProgress() {
+        return madeProgress;
     }
 
     /** Skips the pause between two fetches. */
@@ -97,6 +104,7 @@ public final class LogFetcher {
             return;
         }
         if (reply.getChunksCount() > 0) {
+            madeProgress = true;
             reply.getChunksList().forEach(this::storeChunk);
             context.stateMachine()
                     .commitThrough(Protos.getLastPosition(reply.getChunksList().getLast()));

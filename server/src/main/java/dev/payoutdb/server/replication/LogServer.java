@@ -76,12 +76,15 @@ public final class LogServer implements StateListener {
         boolean isDiverged = context.getState().checkToken(previous) instanceof TokenCheck.Lost;
         FetchReply.Builder reply =
                 FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
-        if (isDiverged || previous.getPosition() < log.getBase().getPosition()) {
+        boolean isTrimmed = previous.getPosition() < log.getBase().getPosition()
+                && previous.getEpoch() <= log.getBase().getEpoch();
+        if (isDiverged || isTrimmed) {
             if (!mayReload.test(follower)) {
                 return isExpired;
             }
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
         } else if (previous.getPosition() < committedPosition
+                && previous.getPosition() >= log.getBase().getPosition()
                 && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
             reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
             reply.addAllChunks(log.read(

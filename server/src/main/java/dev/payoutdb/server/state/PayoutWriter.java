@@ -95,6 +95,8 @@ final class PayoutWriter {
         header.setPendingCount(header.getPendingCount() + pendingChange);
         header.setUncertainCount(header.getUncertainCount()
                 + compare(before.getState() == PayoutState.UNCERTAIN, after.getState() == PayoutState.UNCERTAIN));
+        header.setUnresolvedCount(
+                header.getUnresolvedCount() + compare(isOpenUnresolved(before), isOpenUnresolved(after)));
         header.setLateReceiptCount(
                 header.getLateReceiptCount() + compare(before.getLateReceipt(), after.getLateReceipt()));
         for (StateListener listener : state.getListeners()) {
@@ -107,6 +109,10 @@ final class PayoutWriter {
             Ledger ledger = state.ledgers.getForUpdate(payout.getLedgers(index).getLedgerEpoch());
             Totals.add(ledger.totals, payout.getEvidence(), payout.getState(), payout.getGapStatus(), sign);
         }
+    }
+
+    private static boolean isOpenUnresolved(StoredPayout payout) {
+        return payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy();
     }
 
     /** Returns 1 if a condition became true, -1 if it became false, and otherwise 0. */

@@ -1,0 +1,134 @@
+package dev.payoutdb.server.admin;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.state.Ledger;
+import dev.payoutdb.server.state.PayoutRules;
+import dev.payoutdb.server.state.ShardState;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Commits operators' actions. Applying one checks its preconditions again, because an earlier record may overtake it,
+ * so each result is read from the state afterwards.
+ */
+public final class OperatorActions {
+    private final ShardState state;
+    private final CommitLog commitLog;
+
+    public OperatorActions(ShardState state, CommitLog commitLog) {
+        this.state = state;
+        this.commitLog = commitLog;
+    }
+
+    public void perform(List<OperatorAction> actions, Consumer<AdminReply.Builder> onComplete) {
+        List<Supplier<AdminResult.Builder>> results =
+                actions.stream().map(this::begin).toList();
+        commitLog.awaitAllApplied(() -> {
+            AdminReply.Builder reply = AdminReply.newBuilder()
+                    .setResult(AdminResult.getDefaultInstance())
+                    .setApplied(state.getApplied());
+            results.forEach(result -> reply.addActionResults(result.get()));
+            onComplete.accept(reply);
+        });
+    }
+
+    private Supplier<AdminResult.Builder> begin(OperatorAction action) {
+        return switch (action.getActionCase()) {
+            case RESOLVE -> beginResolve(action);
+            case SET_OUTBOX_PAUSED -> {
+                append(action);
+                yield AdminResult::newBuilder;
+            }
+            case SIGN_OFF_LEDGER_EPOCH ->
+                beginLedgerAction(
+                        action,
+                        action.getSignOffLedgerEpoch(),
+                        ledger -> !ledger.isSignedOff()
+                                && ledger.getSignOffBlockers().isEmpty(),
+                        ledger -> ledger.isSignedOff()
+                                ? ""
+                                : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
+            case SETTLE_CONTRADICTIONS_LEDGER_EPOCH ->
+                beginLedgerAction(action, action.getSettleContradictionsLedgerEpoch(), _ -> true, _ -> "");
+            case CONFIRM_FENCE_LEDGER_EPOCH ->
+                beginLedgerAction(
+                        action,
+                        action.getConfirmFenceLedgerEpoch(),
+                        ledger -> ledger.isForced() && !ledger.isFenceConfirmed(),
+                        ledger -> ledger.isForced()
+                                ? ""
+                                : "Only the ledger of a forced failover needs a fence confirmation.");
+            case ACTION_NOT_SET ->
+                () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
+        };
+    }
+
+    /** Appends {@code action} if {@code isNeeded}. Afterwards, {@code explainFailure} is empty if it succeeded. */
+    private Supplier<AdminResult.Builder> beginLedgerAction(
+            OperatorAction action, long epoch, Predicate<Ledger> isNeeded, Function<Ledger, String> explainFailure) {
+        Ledger ledger = state.getLedgers().find(epoch);
+        if (ledger == null) {
+            return () -> AdminResults.createLedgerNotFound(epoch);
+        }
+        if (isNeeded.test(ledger)) {
+            append(action);
+        }
+        return () -> {
+            String failure = explainFailure.apply(ledger);
+            return AdminResults.create(failure.isEmpty() ? Code.OK : Code.PRECONDITION_FAILED, failure)
+                    .setLedger(AdminResults.createView(ledger));
+        };
+    }
+
+    private Supplier<AdminResult.Builder> beginResolve(OperatorAction action) {
+        Resolution resolution = action.getResolve();
+        StoredPayout before = state.findPayout(resolution.getIdempotencyKey());
+        if (before == null) {
+            return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");
+        }
+        if (!List.of(PayoutState.PAID, PayoutState.DECLINED, PayoutState.CANCELLED)
+                .contains(resolution.getState())) {
+            return () -> AdminResults.create(Code.PRECONDITION_FAILED, "state must be paid, declined or cancelled.");
+        }
+        if (before.getVersion() == resolution.getExpectedVersion() && PayoutRules.isResolvable(before)) {
+            append(action);
+        }
+        return () -> describeResolution(action, state.getPayout(resolution.getIdempotencyKey()));
+    }
+
+    /** Reports success also for a repetition of the action that closed {@code payout}. */
+    private static AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
+        Resolution resolution = action.getResolve();
+        AdminResult.Builder result = AdminResult.newBuilder().setPayout(payout);
+        if (payout.getResolvedBy().equals(action.getAttribution())
+                && payout.getState() == resolution.getState()
+                && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
+            return result;
+        }
+        if (payout.getVersion() != resolution.getExpectedVersion()) {
+            return result.setCode(Code.VERSION_CONFLICT)
+                    .setMessage("expected_version=%d, but the payout has version=%d."
+                            .formatted(resolution.getExpectedVersion(), payout.getVersion()));
+        }
+        return result.setCode(Code.PRECONDITION_FAILED)
+                .setMessage(
+                        "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
+                                .formatted(payout.getState().name().toLowerCase(Locale.ROOT)));
+    }
+
+    private void append(OperatorAction action) {
+        commitLog.append(LogRecord.newBuilder().setOperatorAction(action));
+    }
+}

@@ -1,0 +1,192 @@
+package dev.payoutdb.server.failover;
+
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.RecoveryTimeline;
+import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.shard.LogSummaries;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this node stands for promotion. While the primary's heartbeats complete, it sends nothing. Otherwise it
+ * surveys the witnesses, and stands when two of them report silence and a seal quorum answers.
+ */
+public final class FailureDetector {
+    private static final long POLL_INTERVAL_MS = 50;
+    private static final long RETRY_BACKOFF_MS = 500;
+    private static final long REQUEST_LIFETIME_MS = 5_000;
+
+    /** After a restart of the witnesses, the time that the last primary gets to come back. */
+    private static final long COLD_START_DELAY_MS = 10_000;
+
+    /** In a new cluster, the time that the topology's first node gets to start. */
+    private static final long NEW_CLUSTER_DELAY_MS = 30_000;
+
+    /** The node that the detector belongs to. */
+    public interface Host {
+        /** Returns whether the node is a follower that has not heard of a completed heartbeat lately. */
+        boolean suspectsPrimary();
+
+        /** Returns the standby that the last primary announced, or an empty string. */
+        String getAnnouncedStandby();
+
+        /** Gives up the present role, and starts {@code candidacy}. */
+        void stand(Candidacy.Inputs candidacy);
+    }
+
+    private final ShardContext context;
+    private final Host host;
+    private final Survey survey;
+    private @Nullable PromotionPlan requestedPlan;
+    private long requestedAtMs;
+    private long requestedEpoch;
+    private long notBeforeMs = ShardContext.NEVER_MS;
+    private boolean behindEvidence;
+
+    public FailureDetector(ShardContext context, Scope scope, Host host) {
+        this.context = context;
+        this.host = host;
+        survey = new Survey(context, scope);
+        scope.schedule(0, () -> scope.repeat(POLL_INTERVAL_MS, this::poll));
+    }
+
+    /** Stands as soon as that is possible, without waiting for silence, unless someone else succeeds {@code epoch}. */
+    public void requestPromotion(PromotionPlan plan, long epoch) {
+        requestedPlan = plan;
+        requestedEpoch = epoch;
+        requestedAtMs = context.getMonotonicMs();
+        poll();
+    }
+
+    /** Returns whether this node must catch up from a peer before it can stand. */
+    public boolean isBehindEvidence() {
+        return behindEvidence;
+    }
+
+    /** Delays the next candidacy, after one that failed. */
+    public void backOff() {
+        notBeforeMs = context.getMonotonicMs()
+                + RETRY_BACKOFF_MS
+                + context.environment().random().nextLong(RETRY_BACKOFF_MS);
+    }
+
+    private void poll() {
+        if (requestedPlan != null && context.getMonotonicMs() - requestedAtMs > REQUEST_LIFETIME_MS) {
+            requestedPlan = null;
+        }
+        if (requestedPlan != null || host.suspectsPrimary()) {
+            survey.poll(this::evaluate);
+        } else {
+            behindEvidence = false;
+        }
+    }
+
+    private void evaluate() {
+        List<WitnessStatus> statuses = survey.getStatuses();
+        if (statuses.stream()
+                        .anyMatch(status -> LogSummaries.getEpochAt(
+                                        status.getLog(), status.getLog().getEndPosition())
+                                > requestedEpoch)
+                && requestedPlan != null
+                && !requestedPlan.isForced()) {
+            requestedPlan = null;
+        }
+        PromotionPlan plan = requestedPlan;
+        if (plan == null || !plan.isForced()) {
+            long forcedEpoch = survey.getForcedEpoch();
+            if (!SealQuorum.isSufficient(statuses, forcedEpoch)) {
+                return;
+            }
+            behindEvidence =
+                    !LogSummaries.contains(SealQuorum.selectEvidence(statuses, forcedEpoch), context.getCommitted());
+            if (behindEvidence) {
+                return;
+            }
+        }
+        if (plan == null && host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs) {
+            plan = findAutomaticPlan(statuses);
+        }
+        if (plan != null && survey.hasCurrentRecord() && !context.getState().isReloading()) {
+            requestedPlan = null;
+            host.stand(createInputs(plan, statuses));
+        }
+    }
+
+    private @Nullable PromotionPlan findAutomaticPlan(List<WitnessStatus> statuses) {
+        EpochGrant holder = survey.getHighestPromise();
+        boolean isNewCluster =
+                statuses.stream().allMatch(status -> status.getLog().getEndPosition() == 0);
+        if (isNewCluster
+                && context.getTopology()
+                        .getNodes(context.shard())
+                        .getFirst()
+                        .name()
+                        .equals(context.getName())) {
+            boolean isUncontested = holder.getEpoch() == 0 || holder.getNode().equals(context.getName());
+            if (isUncontested) {
+                return PromotionPlan.createAutomatic(PromotionCause.NEW_CLUSTER);
+            }
+        }
+        if (holder.getNode().equals(context.getName())
+                && context.getLog().getEnd().getEpoch() == holder.getEpoch()) {
+            return PromotionPlan.createAutomatic(PromotionCause.RESTART);
+        }
+        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS)
+                + getRank(holder.getNode()) * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
+        long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
+        long silentCount = statuses.stream()
+                .filter(status -> status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs))
+                .count();
+        if (silentCount < 2) {
+            return null;
+        }
+        return PromotionPlan.createAutomatic(
+                isNewCluster ? PromotionCause.NEW_CLUSTER : PromotionCause.AUTOMATIC_FAILOVER);
+    }
+
+    /** Returns 0 for the standby, and higher values for the nodes that stand in for it. */
+    private int getRank(String primary) {
+        List<String> successors = new ArrayList<>(context.getSuccessors(primary));
+        if (successors.remove(host.getAnnouncedStandby())) {
+            successors.addFirst(host.getAnnouncedStandby());
+        }
+        int rank = successors.indexOf(context.getName());
+        return rank < 0 ? successors.size() : rank;
+    }
+
+    private Candidacy.Inputs createInputs(PromotionPlan plan, List<WitnessStatus> statuses) {
+        long epoch = survey.getHighestEpoch() + 1;
+        ShardRecord previous = survey.getRecord();
+        ShardRecord record = ShardRecord.newBuilder()
+                .setGrant(EpochGrant.newBuilder()
+                        .setEpoch(epoch)
+                        .setCandidacyId(context.environment().createRandomId())
+                        .setNode(context.getName()))
+                .setWitnessGroup(plan.witnessGroup().isEmpty() ? previous.getWitnessGroup() : plan.witnessGroup())
+                .setForcedEpoch(plan.isForced() ? epoch : survey.getForcedEpoch())
+                .build();
+        long silenceMs =
+                statuses.stream().mapToLong(WitnessStatus::getSilenceMs).min().orElse(0);
+        long nowMs = context.getWallClockMs();
+        EpochStart start = EpochStart.newBuilder()
+                .setPrimary(context.getName())
+                .setCause(plan.cause())
+                .setOldPrimary(
+                        survey.getHighestPromise().getEpoch() > 0
+                                ? survey.getHighestPromise().getNode()
+                                : previous.getGrant().getNode())
+                .setAttribution(plan.attribution())
+                .setTimeline(RecoveryTimeline.newBuilder()
+                        .setLastHeartbeatAtMs(nowMs - silenceMs)
+                        .setDetectedAtMs(nowMs))
+                .build();
+        return new Candidacy.Inputs(record, previous.getWitnessGroup(), survey.getForcedEpoch(), start);
+    }
+}

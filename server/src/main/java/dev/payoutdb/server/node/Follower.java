@@ -1,0 +1,107 @@
+package dev.payoutdb.server.node;
+
+import dev.payoutdb.core.proto.FollowerReport;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PrimaryAnnouncement;
+import dev.payoutdb.server.replication.LogFetcher;
+import dev.payoutdb.server.replication.SnapshotLoader;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** A node's time as the standby or a replica: it reports to the primary, and copies its log. */
+final class Follower {
+    private static final long REPORT_INTERVAL_MS = 200;
+    private static final long SUSPICION_DELAY_MS = 600;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final BooleanSupplier isBehindEvidence;
+    private final LogFetcher fetcher;
+    private PrimaryAnnouncement announcement = PrimaryAnnouncement.getDefaultInstance();
+    private String primary = "";
+    private long lastHeartbeatAtMs = ShardContext.NEVER_MS;
+    private LogPoint durable = LogPoint.getDefaultInstance();
+    private int peerIndex;
+
+    Follower(ShardContext context, Scope scope, KeyValueStore store, BooleanSupplier isBehindEvidence) {
+        this.context = context;
+        this.scope = scope;
+        this.isBehindEvidence = isBehindEvidence;
+        fetcher = new LogFetcher(context, scope, new SnapshotLoader(context, scope, store), this::selectSource);
+    }
+
+    void start() {
+        scope.repeat(REPORT_INTERVAL_MS, this::syncAndReport);
+        fetcher.fetch();
+    }
+
+    LogFetcher getFetcher() {
+        return fetcher;
+    }
+
+    Optional<String> findPrimary() {
+        return primary.isEmpty() ? Optional.empty() : Optional.of(primary);
+    }
+
+    PrimaryAnnouncement getAnnouncement() {
+        return announcement;
+    }
+
+    boolean suspectsPrimary() {
+        return context.getMonotonicMs() - lastHeartbeatAtMs > SUSPICION_DELAY_MS;
+    }
+
+    /** Follows {@code sender} unless a newer primary is known, and returns whether it is a new one. */
+    boolean receiveAnnouncement(String sender, PrimaryAnnouncement received) {
+        boolean isNewEpoch = received.getEpoch() > announcement.getEpoch();
+        if (isNewEpoch
+                || (received.getEpoch() == announcement.getEpoch()
+                        && received.getCompletedHeartbeat() > announcement.getCompletedHeartbeat())) {
+            lastHeartbeatAtMs = context.getMonotonicMs();
+            announcement = received;
+            primary = sender;
+        }
+        if (isNewEpoch) {
+            report();
+            fetcher.fetch();
+        }
+        return isNewEpoch;
+    }
+
+    /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind to stand. */
+    private Optional<String> selectSource() {
+        List<String> peers = context.getPeerNodes();
+        if (suspectsPrimary() && isBehindEvidence.getAsBoolean() && !peers.isEmpty()) {
+            // A source stays selected while it has more to give.
+            peerIndex += fetcher.madeProgress() ? 0 : 1;
+            return Optional.of(peers.get(peerIndex % peers.size()));
+        }
+        return findPrimary();
+    }
+
+    private void syncAndReport() {
+        LogPoint committed = context.getCommitted();
+        if (committed.equals(durable)) {
+            report();
+        } else {
+            context.logStore().sync(scope.guard(() -> {
+                durable = committed;
+                report();
+            }));
+        }
+    }
+
+    private void report() {
+        FollowerReport report = FollowerReport.newBuilder()
+                .setDurable(durable)
+                .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount())
+                .build();
+        for (String node : suspectsPrimary() ? context.getPeerNodes() : List.of(primary)) {
+            context.send(node, context.createMessage().setFollowerReport(report));
+        }
+    }
+}

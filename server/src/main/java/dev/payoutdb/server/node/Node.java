@@ -1,0 +1,363 @@
+package dev.payoutdb.server.node;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PrimaryAnnouncement;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.PromotionRequest;
+import dev.payoutdb.core.proto.SwitchoverOffer;
+import dev.payoutdb.core.proto.WriteStatus;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.admin.AdminResults;
+import dev.payoutdb.server.commit.Leadership;
+import dev.payoutdb.server.failover.Candidacy;
+import dev.payoutdb.server.failover.FailureDetector;
+import dev.payoutdb.server.failover.PromotionPlan;
+import dev.payoutdb.server.reads.ReadHost;
+import dev.payoutdb.server.reads.ReadService;
+import dev.payoutdb.server.replication.LogServer;
+import dev.payoutdb.server.replication.SnapshotServer;
+import dev.payoutdb.server.shard.Messenger;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.state.StateMachine;
+import dev.payoutdb.server.writes.WriteHandler;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.log.LogStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One copy of one shard. It starts as a follower, whatever it was before, and has one role at a time:
+ *
+ * <pre>
+ * follower  -> candidate   the failure detector stands, or an operator asks
+ * candidate -> primary     the gap is copied and the epoch start appended
+ * candidate -> follower    the candidacy fails, or a newer primary announces itself
+ * primary   -> follower    two witnesses have promised a newer epoch, or a newer primary announces itself
+ * primary   -> candidate   one witness has promised a newer epoch that nobody uses
+ * </pre>
+ */
+public final class Node implements ReadHost, FailureDetector.Host {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long MAINTENANCE_INTERVAL_MS = 250;
+
+    /** How long a primary lets a candidate that has sealed one witness try for a second. */
+    private static final long LONE_FENCE_TIMEOUT_MS = 5_000;
+
+    private final ShardContext context;
+    private final KeyValueStore store;
+    private final Scope nodeScope;
+    private final LogServer logServer;
+    private final SnapshotServer snapshotServer;
+    private final ReadService reads;
+    private final FailureDetector detector;
+    private final StatusPublisher statusPublisher;
+    private Scope roleScope;
+    private @Nullable Follower follower;
+    private @Nullable Primary primary;
+
+    /** The newest epoch for which this node has stood since it started. */
+    private long ownEpoch;
+
+    private boolean wasPrimary;
+    private long lastUnfencedAtMs;
+
+    public Node(Environment environment, LogStore logStore, KeyValueStore store) {
+        int shard =
+                environment.getTopology().getProcess(environment.processName()).shard();
+        this.store = store;
+        context = new ShardContext(
+                environment,
+                shard,
+                new Messenger(environment, this::receive),
+                logStore,
+                new StateMachine(environment, shard, logStore.getLog(shard), store));
+        nodeScope = context.createScope();
+        roleScope = context.createScope();
+        logServer = new LogServer(
+                context,
+                peer -> primary == null || (primary.isActive() && primary.mayDiscardLog(peer)),
+                () -> primary == null ? 0 : primary.getNodeTrimPosition());
+        snapshotServer = new SnapshotServer(context, store);
+        reads = new ReadService(environment, shard, context.getState(), this);
+        detector = new FailureDetector(context, nodeScope, this);
+        statusPublisher = new StatusPublisher(context, this::getStatus);
+    }
+
+    public void start() {
+        context.environment().network().setReceiver(this::receive);
+        context.listen(nodeScope, logServer);
+        context.listen(nodeScope, snapshotServer);
+        context.listen(nodeScope, reads);
+        Stream.of(
+                        context.getPeerNodes(),
+                        context.getWitnesses(""),
+                        context.getProcessNames(ProcessKind.GATEWAY),
+                        context.getProcessNames(ProcessKind.COORDINATOR))
+                .flatMap(List::stream)
+                .forEach(context.environment().network()::keepConnected);
+        NodeMetrics.register(context.environment().metrics(), this::getStatus, context, nodeScope);
+        becomeFollower();
+        reads.start();
+        context.stateMachine().commitThrough(0);
+        nodeScope.repeat(MAINTENANCE_INTERVAL_MS, this::runMaintenance);
+    }
+
+    /** Ends all activity. The caller then waits for blocking work, and closes the stores. */
+    public void stop() {
+        roleScope.close();
+        nodeScope.close();
+        context.stateMachine().stop();
+        snapshotServer.closeAllSessions();
+    }
+
+    /** Returns the applied state, for inspection on the node's event loop. */
+    public ShardState getState() {
+        return context.getState();
+    }
+
+    private void runMaintenance() {
+        context.stateMachine().writeIfDue();
+        logServer.answerFetches();
+        snapshotServer.closeIdleSessions();
+        if (primary == null || primary.countFencedWitnesses() == 0) {
+            lastUnfencedAtMs = context.getMonotonicMs();
+        } else if (context.getMonotonicMs() - lastUnfencedAtMs > LONE_FENCE_TIMEOUT_MS) {
+            // That witness is lost to this epoch for good. A new one restores the redundancy.
+            lastUnfencedAtMs = context.getMonotonicMs();
+            detector.requestPromotion(PromotionPlan.createAutomatic(PromotionCause.RESTART), primary.getEpoch());
+        }
+        if (primary != null) {
+            context.stateMachine()
+                    .trimLog(Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition()));
+        }
+    }
+
+    private void beginRole() {
+        wasPrimary |= primary != null;
+        follower = null;
+        primary = null;
+        roleScope.close();
+        roleScope = context.createScope();
+    }
+
+    private Follower becomeFollower() {
+        beginRole();
+        Follower started = new Follower(context, roleScope, store, detector::isBehindEvidence);
+        follower = started;
+        started.start();
+        publishRole();
+        return started;
+    }
+
+    @Override
+    public void stand(Candidacy.Inputs inputs) {
+        beginRole();
+        ownEpoch = inputs.shardRecord().getGrant().getEpoch();
+        new Candidacy(context, roleScope, inputs, this::becomePrimary, this::stepDown).start();
+        publishRole();
+    }
+
+    private void becomePrimary(Leadership leadership) {
+        beginRole();
+        context.getWitnesses(leadership.shardRecord().getWitnessGroup())
+                .forEach(context.environment().network()::keepConnected);
+        primary = new Primary(context, roleScope, leadership);
+        primary.start(() -> {
+            LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
+            publishRole();
+        });
+    }
+
+    private void stepDown() {
+        detector.backOff();
+        becomeFollower();
+    }
+
+    private void publishRole() {
+        reads.onRoleChanged();
+        statusPublisher.publish();
+    }
+
+    private void receive(String peer, Envelope envelope) {
+        if (nodeScope.isClosed()) {
+            return;
+        }
+        if (primary != null && primary.receive(peer, envelope)) {
+            if (primary != null && envelope.hasWitnessAppendReply() && primary.countFencedWitnesses() >= 2) {
+                LOG.warn("Fenced: two witnesses have promised an epoch after epoch={}", primary.getEpoch());
+                stepDown();
+            }
+            return;
+        }
+        switch (envelope.getMessageCase()) {
+            case READ_REQUEST, FRESHNESS_PROBE, FRESHNESS_REPLY -> reads.receive(peer, envelope);
+            case FETCH -> logServer.receiveFetch(peer, envelope);
+            case FETCH_REPLY ->
+                findFollower().ifPresent(role -> role.getFetcher().receive(peer, envelope));
+            case CHUNK_READ -> logServer.receiveChunkRead(peer, envelope);
+            case SNAPSHOT_READ -> snapshotServer.receive(peer, envelope);
+            case LOG_SUMMARY_QUERY ->
+                context.send(
+                        peer,
+                        Protos.createReply(envelope)
+                                .setLogSummary(context.getLog().getSummary()));
+            case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
+            case SWITCHOVER_OFFER -> receiveOffer(envelope.getSwitchoverOffer());
+            case STATUS_QUERY, PULL -> statusPublisher.answer(peer, envelope);
+            case CLAIM_REQUEST, WRITE_REQUEST -> WriteHandler.refuse(context, peer, envelope, WriteStatus.NOT_PRIMARY);
+            case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
+            case WITNESS_STATUS,
+                    CHUNK_PAGE,
+                    SNAPSHOT_PAGE,
+                    LOG_SUMMARY,
+                    CLAIM_SCAN_REPLY,
+                    RECEIPT_PAGE,
+                    COORDINATOR_REPLY -> context.messenger().receiveReply(peer, envelope);
+            default -> {}
+        }
+    }
+
+    private void receiveAnnouncement(String sender, PrimaryAnnouncement announcement) {
+        if (announcement.getEpoch()
+                < context.getLog().getEpochAt(context.getLog().getCommittedPosition())) {
+            return;
+        }
+        Follower role = follower;
+        if (role == null) {
+            if (announcement.getEpoch() < ownEpoch) {
+                return;
+            }
+            LOG.warn(
+                    "Giving up epoch={}: node={} is the primary of epoch={}",
+                    ownEpoch,
+                    sender,
+                    announcement.getEpoch());
+            role = becomeFollower();
+        }
+        if (role.receiveAnnouncement(sender, announcement)) {
+            wasPrimary = false;
+            context.getWitnesses(announcement.getWitnessGroup())
+                    .forEach(context.environment().network()::keepConnected);
+            publishRole();
+        }
+    }
+
+    private void receiveOffer(SwitchoverOffer offer) {
+        if (follower != null && offer.getEpoch() == follower.getAnnouncement().getEpoch()) {
+            detector.requestPromotion(
+                    new PromotionPlan(PromotionCause.SWITCHOVER, offer.getAttribution(), ""), offer.getEpoch());
+        }
+    }
+
+    private void receiveAdminRequest(String router, Envelope envelope) {
+        PromotionRequest request = envelope.getAdminRequest().getFailover();
+        long epoch = getKnownEpoch();
+        if (!envelope.getAdminRequest().hasFailover()) {
+            AdminResults.reply(
+                    context,
+                    router,
+                    envelope,
+                    Code.NOT_PRIMARY,
+                    "node=%s is not a serving primary.".formatted(context.getName()));
+        } else if (follower == null && !request.getForce()) {
+            AdminResults.reply(
+                    context,
+                    router,
+                    envelope,
+                    Code.PRECONDITION_FAILED,
+                    "node=%s is already the primary or a candidate.".formatted(context.getName()));
+        } else if (context.getWitnesses(request.getWitnessGroup()).isEmpty()) {
+            AdminResults.reply(
+                    context,
+                    router,
+                    envelope,
+                    Code.NOT_FOUND,
+                    "The topology has no witness_group=%s.".formatted(request.getWitnessGroup()));
+        } else if (!AdminResults.refuseOtherEpoch(context, router, envelope, request, epoch)) {
+            detector.requestPromotion(
+                    request.getForce()
+                            ? new PromotionPlan(
+                                    PromotionCause.FORCED_FAILOVER, request.getAttribution(), request.getWitnessGroup())
+                            : new PromotionPlan(PromotionCause.OPERATOR_FAILOVER, request.getAttribution(), ""),
+                    epoch);
+            AdminResults.reply(context, router, envelope, Code.OK, "");
+        }
+    }
+
+    private Optional<Follower> findFollower() {
+        return Optional.ofNullable(follower);
+    }
+
+    /** Returns the newest epoch that this node knows to have had an active primary. */
+    private long getKnownEpoch() {
+        return Math.max(
+                context.getState().getApplied().getEpoch(),
+                follower == null ? 0 : follower.getAnnouncement().getEpoch());
+    }
+
+    public NodeStatus getStatus() {
+        NodeStatus.Builder status = NodeStatus.newBuilder()
+                .setRole(getRole())
+                .setEpoch(getKnownEpoch())
+                .setPrimary(findPrimary().orElse(""))
+                .setApplied(context.getState().getApplied())
+                .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
+        reads.getStalenessMs().ifPresent(status::setStalenessMs);
+        if (primary != null && primary.isActive()) {
+            status.setPrimaryStatus(primary.getStatus());
+        }
+        return status.build();
+    }
+
+    private NodeStatus.Role getRole() {
+        if (follower == null) {
+            return isPrimary() ? NodeStatus.Role.PRIMARY : NodeStatus.Role.CANDIDATE;
+        }
+        if (wasPrimary) {
+            return NodeStatus.Role.FENCED;
+        }
+        return getAnnouncedStandby().equals(context.getName()) ? NodeStatus.Role.STANDBY : NodeStatus.Role.REPLICA;
+    }
+
+    @Override
+    public boolean suspectsPrimary() {
+        return follower != null && follower.suspectsPrimary();
+    }
+
+    @Override
+    public String getAnnouncedStandby() {
+        return follower == null ? "" : follower.getAnnouncement().getStandby();
+    }
+
+    @Override
+    public boolean isPrimary() {
+        return primary != null && primary.isActive();
+    }
+
+    @Override
+    public Optional<String> findPrimary() {
+        return isPrimary() ? Optional.of(context.getName()) : findFollower().flatMap(Follower::findPrimary);
+    }
+
+    @Override
+    public void confirmEpoch(Runnable onConfirmed) {
+        if (primary != null && primary.isActive()) {
+            primary.confirmEpoch(onConfirmed);
+        }
+    }
+
+    @Override
+    public void expediteReplication() {
+        findFollower().ifPresent(role -> role.getFetcher().expedite());
+    }
+}

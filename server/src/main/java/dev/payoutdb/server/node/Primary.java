@@ -1,0 +1,262 @@
+package dev.payoutdb.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PeerHealth;
+import dev.payoutdb.core.proto.PrimaryStatus;
+import dev.payoutdb.core.proto.StateHeaderOrBuilder;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.admin.AdminListings;
+import dev.payoutdb.server.admin.AdminResults;
+import dev.payoutdb.server.admin.OperatorActions;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.commit.Leadership;
+import dev.payoutdb.server.commit.WitnessLink;
+import dev.payoutdb.server.commit.WitnessQuorum;
+import dev.payoutdb.server.commit.WitnessRetention;
+import dev.payoutdb.server.failover.Switchover;
+import dev.payoutdb.server.outbox.BatchMonitor;
+import dev.payoutdb.server.outbox.Outbox;
+import dev.payoutdb.server.reconciliation.BodyRecovery;
+import dev.payoutdb.server.reconciliation.ClaimScanServer;
+import dev.payoutdb.server.reconciliation.Reconciler;
+import dev.payoutdb.server.replication.FollowerTracker;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.writes.PayoutAppender;
+import dev.payoutdb.server.writes.WriteHandler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One epoch as a shard's primary. It commits its epoch start, and becomes active once that is applied, when every key
+ * of the gap is known. Closing its scope deposes it.
+ */
+final class Primary implements WitnessRetention {
+    private final ShardContext context;
+    private final Scope scope;
+    private final Leadership leadership;
+    private final ShardState state;
+    private final WitnessQuorum quorum;
+    private final CommitLog commitLog;
+    private final FollowerTracker followers;
+    private final PayoutAppender appender;
+    private final WriteHandler writes;
+    private final Outbox outbox;
+    private final BatchMonitor batches;
+    private final BodyRecovery bodyRecovery;
+    private final Reconciler reconciler;
+    private final ClaimScanServer claimScans;
+    private final Switchover switchover;
+    private final AdminListings listings;
+    private final OperatorActions actions;
+    private boolean active;
+
+    Primary(ShardContext context, Scope scope, Leadership leadership) {
+        this.context = context;
+        this.scope = scope;
+        this.leadership = leadership;
+        state = context.getState();
+        quorum = new WitnessQuorum(context, scope, leadership, this);
+        commitLog = new CommitLog(context, scope, quorum, leadership.getEpoch());
+        followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat);
+        appender = new PayoutAppender(state, commitLog);
+        writes = new WriteHandler(context, scope, commitLog, appender);
+        outbox = new Outbox(context, scope, commitLog);
+        batches = new BatchMonitor(context, scope, commitLog);
+        bodyRecovery = new BodyRecovery(context, scope, commitLog, appender, this::getReachableBodySources);
+        reconciler = new Reconciler(context, scope, commitLog, appender, bodyRecovery, outbox::isPulling);
+        claimScans = new ClaimScanServer(context, commitLog, writes);
+        switchover = new Switchover(context, scope, commitLog, followers, outbox);
+        listings = new AdminListings(state);
+        actions = new OperatorActions(state, commitLog);
+    }
+
+    void start(Runnable onActive) {
+        commitLog.start();
+        commitLog.awaitApplied(quorum.getEpochStartPosition(), () -> {
+            active = true;
+            context.listen(scope, appender);
+            followers.start();
+            outbox.start();
+            reconciler.start(
+                    Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
+                            .toList());
+            batches.start(leadership.sealedAtMs(), reconciler::onGatewaysFenced);
+            onActive.run();
+        });
+    }
+
+    long getEpoch() {
+        return leadership.getEpoch();
+    }
+
+    boolean isActive() {
+        return active;
+    }
+
+    long countFencedWitnesses() {
+        return quorum.countFencedWitnesses();
+    }
+
+    /** Returns whether heartbeats complete, so that an appended write would probably commit. */
+    private boolean isCommitting() {
+        return quorum.getSilenceMs() <= 2 * context.getSetting(Setting.FAILURE_TIMEOUT_MS);
+    }
+
+    void confirmEpoch(Runnable onConfirmed) {
+        if (!commitLog.isOverloaded()) {
+            commitLog.confirmEpoch(onConfirmed);
+        }
+    }
+
+    /** Handles a message, and returns false if it is not for this primary in its present state. */
+    boolean receive(String peer, Envelope envelope) {
+        if (envelope.hasWitnessAppendReply()) {
+            quorum.receive(peer, envelope);
+            return true;
+        }
+        boolean acceptsWork = active && isCommitting() && !switchover.isDraining();
+        switch (envelope.getMessageCase()) {
+            case CLAIM_REQUEST -> runIf(acceptsWork, () -> writes.receiveClaims(peer, envelope));
+            case WRITE_REQUEST -> runIf(acceptsWork, () -> writes.receiveWrites(peer, envelope));
+            default -> {
+                return active && receiveWhileActive(peer, envelope);
+            }
+        }
+        return acceptsWork;
+    }
+
+    private static void runIf(boolean condition, Runnable task) {
+        if (condition) {
+            task.run();
+        }
+    }
+
+    private boolean receiveWhileActive(String peer, Envelope envelope) {
+        switch (envelope.getMessageCase()) {
+            case PULL -> {
+                if (envelope.getPull().getEpoch() != getEpoch()) {
+                    return false;
+                }
+                // A primary that cannot commit would only make the payouts of the batch look sent.
+                runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
+            }
+            case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
+            case FOLLOWER_REPORT -> followers.receive(peer, envelope.getFollowerReport());
+            case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
+            case ADMIN_REQUEST -> {
+                return isCommitting() && receiveAdminRequest(peer, envelope);
+            }
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean receiveAdminRequest(String router, Envelope envelope) {
+        AdminRequest request = envelope.getAdminRequest();
+        Consumer<AdminReply.Builder> reply =
+                result -> context.send(router, Protos.createReply(envelope).setAdminReply(result));
+        switch (request.getOperationCase()) {
+            case FAILOVER -> {
+                return false;
+            }
+            case SWITCHOVER -> {
+                if (!AdminResults.refuseOtherEpoch(context, router, envelope, request.getSwitchover(), getEpoch())) {
+                    switchover.begin(
+                            request.getSwitchover(),
+                            (code, message) -> AdminResults.reply(context, router, envelope, code, message));
+                }
+            }
+            case ACT -> confirmEpoch(() -> actions.perform(request.getAct().getActionsList(), reply));
+            default -> confirmEpoch(() -> reply.accept(listings.list(request)));
+        }
+        return true;
+    }
+
+    /** Lists the witnesses, that of the old primary's site first, then this node, and then the followers. */
+    private List<String> getReachableBodySources() {
+        String oldSite = context.getSite(
+                requireNonNull(state.getLedgers().find(getEpoch())).getStart().getOldPrimary());
+        List<String> sources = new ArrayList<>();
+        quorum.getLinks().stream()
+                .filter(WitnessLink::isReachable)
+                .map(WitnessLink::getName)
+                .sorted(Comparator.comparing(
+                        witness -> !context.getSite(witness).equals(oldSite)))
+                .forEach(sources::add);
+        sources.add(context.getName());
+        context.getPeerNodes().stream().filter(followers::isReachable).forEach(sources::add);
+        return sources;
+    }
+
+    @Override
+    public long getTrimPosition(String witness) {
+        return active
+                ? Math.max(
+                        0,
+                        bodyRecovery.limitTrimPosition(witness, followers.getReplicatedPosition())
+                                - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS))
+                : 0;
+    }
+
+    /** Returns the position up to which nodes may trim their logs. Their state keeps the bodies. */
+    long getNodeTrimPosition() {
+        long retainedPositions = context.getSetting(Setting.WITNESS_RETENTION_POSITIONS)
+                + context.getSetting(Setting.NODE_RETENTION_POSITIONS);
+        return Math.max(0, followers.getReplicatedPosition() - retainedPositions);
+    }
+
+    @Override
+    public boolean mayDiscardLog(String peer) {
+        // A witness that the epoch start needs must not wait for a search that needs the epoch start.
+        return active
+                ? bodyRecovery.isSearched(peer)
+                : context.getMonotonicMs() - leadership.sealedAtMs() > context.getSetting(Setting.SEND_DEADLINE_MS);
+    }
+
+    PrimaryStatus getStatus() {
+        StateHeaderOrBuilder header = state.getHeader();
+        String standby = followers.getStandby();
+        PrimaryStatus.Builder status = PrimaryStatus.newBuilder()
+                .setState(getShardState())
+                .setStandby(standby)
+                .setPayoutsAtRisk(Math.max(
+                        0,
+                        header.getPayoutCount() - followers.getReport(standby).getAppliedPayoutCount()))
+                .setPendingCount(header.getPendingCount())
+                .setUncertainCount(header.getUncertainCount())
+                .setUnresolvedCount(header.getUnresolvedCount())
+                .setLateReceiptCount(header.getLateReceiptCount())
+                .setOutboxPaused(header.getOutboxPaused());
+        quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));
+        context.getProcessNames(ProcessKind.GATEWAY)
+                .forEach(gateway -> status.addGateways(
+                        PeerHealth.newBuilder().setName(gateway).setReachable(outbox.isPulling(gateway))));
+        return status.build();
+    }
+
+    private NodeStatus.ShardState getShardState() {
+        if (!isCommitting()) {
+            return NodeStatus.ShardState.UNAVAILABLE;
+        }
+        if (!state.getLedgers().areAllReconciled()) {
+            return NodeStatus.ShardState.RECONCILING;
+        }
+        return state.getLedgers().areAllSignedOff()
+                ? NodeStatus.ShardState.SERVING
+                : NodeStatus.ShardState.AWAITING_SIGN_OFF;
+    }
+}

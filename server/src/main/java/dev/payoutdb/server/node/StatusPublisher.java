@@ -1,0 +1,39 @@
+package dev.payoutdb.server.node;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.shard.ShardContext;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Answers status queries, and tells those who ask about a change of role at once, so that nobody waits for a poll. */
+final class StatusPublisher {
+    private static final long SUBSCRIPTION_MS = 10_000;
+
+    private final ShardContext context;
+    private final Supplier<NodeStatus> statusSource;
+    private final Map<String, Long> lastQueryAtMs = new TreeMap<>();
+
+    StatusPublisher(ShardContext context, Supplier<NodeStatus> statusSource) {
+        this.context = context;
+        this.statusSource = statusSource;
+    }
+
+    void answer(String peer, Envelope request) {
+        lastQueryAtMs.put(peer, context.getMonotonicMs());
+        context.send(peer, Protos.createReply(request).setNodeStatus(statusSource.get()));
+    }
+
+    void publish() {
+        lastQueryAtMs.values().removeIf(queriedAtMs -> context.getMonotonicMs() - queriedAtMs > SUBSCRIPTION_MS);
+        Set<String> peers = new TreeSet<>(lastQueryAtMs.keySet());
+        peers.addAll(context.getProcessNames(ProcessKind.GATEWAY));
+        NodeStatus status = statusSource.get();
+        peers.forEach(peer -> context.send(peer, context.createMessage().setNodeStatus(status)));
+    }
+}

@@ -1,0 +1,164 @@
+package dev.payoutdb.server.reconciliation;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.ChunkRead;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.shard.ChunkFetcher;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.Ledger;
+import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.writes.PayoutAppender;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * Recovers the bodies of unresolved ledger entries from the witnesses and nodes that have them, now or whenever one
+ * returns. Until a source has been read, it is not allowed to discard that part of its log.
+ */
+public final class BodyRecovery {
+    private static final long CHECK_INTERVAL_MS = 100;
+    private static final long RETRY_DELAY_MS = 2_000;
+
+    private record Search(String source, long ledgerEpoch) {}
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final Supplier<List<String>> reachableSources;
+    private final ShardState state;
+    private final Set<Search> completedSearches = new HashSet<>();
+    private final Map<String, Long> failedAtMs = new HashMap<>();
+    private final Set<String> readSources = new TreeSet<>();
+
+    /** The ledgers that still constrain what a source may discard. */
+    private final List<Ledger> retainingLedgers = new ArrayList<>();
+
+    private Runnable onIdle = () -> {};
+    private boolean searching;
+
+    /** Creates the recovery. {@code reachableSources} lists the likeliest source first. */
+    public BodyRecovery(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            Supplier<List<String>> reachableSources) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        this.reachableSources = reachableSources;
+        state = context.getState();
+    }
+
+    /** Starts searching, and runs {@code onIdle} whenever no reachable source is left to read. */
+    void start(Runnable onIdle) {
+        this.onIdle = onIdle;
+        state.getLedgers().getAll().stream().filter(ledger -> !ledger.isEmpty()).forEach(retainingLedgers::add);
+        scope.repeat(CHECK_INTERVAL_MS, this::searchNext);
+    }
+
+    /** Returns the sources that were read to the end. */
+    Set<String> getReadSources() {
+        return Collections.unmodifiableSet(readSources);
+    }
+
+    /** Lowers {@code replicatedPosition} so that {@code source} keeps the bodies that the regions do not have yet. */
+    public long limitTrimPosition(String source, long replicatedPosition) {
+        retainingLedgers.removeIf(
+                ledger -> ledger.countUnresolved() == 0 && replicatedPosition >= ledger.getLastBodyPosition());
+        long position = replicatedPosition;
+        for (Ledger ledger : retainingLedgers) {
+            if (replicatedPosition < ledger.getLastBodyPosition() || needsSearch(source, ledger)) {
+                position = Math.min(position, ledger.getBodySearchPosition());
+            }
+        }
+        return position;
+    }
+
+    /** Returns whether no ledger still needs to be searched for at {@code source}. */
+    public boolean isSearched(String source) {
+        return retainingLedgers.stream().noneMatch(ledger -> needsSearch(source, ledger));
+    }
+
+    private boolean needsSearch(String source, Ledger ledger) {
+        return !completedSearches.contains(new Search(source, ledger.getEpoch())) && ledger.countUnresolved() > 0;
+    }
+
+    private void searchNext() {
+        if (searching) {
+            return;
+        }
+        for (String source : retainingLedgers.isEmpty() ? List.<String>of() : reachableSources.get()) {
+            boolean failedRecently =
+                    context.getMonotonicMs() - failedAtMs.getOrDefault(source, ShardContext.NEVER_MS) < RETRY_DELAY_MS;
+            for (Ledger ledger : retainingLedgers) {
+                if (!failedRecently && needsSearch(source, ledger)) {
+                    search(source, ledger);
+                    return;
+                }
+            }
+        }
+        onIdle.run();
+    }
+
+    private void search(String source, Ledger ledger) {
+        searching = true;
+        ChunkRead.Builder read = ChunkRead.newBuilder()
+                .setContent(ChunkRead.Content.BODIES)
+                .setAfterPosition(ledger.getBodySearchPosition())
+                .setEndPosition(ledger.getEndPosition());
+        ChunkFetcher.fetch(context, scope, source, read, new ChunkFetcher.Sink() {
+            @Override
+            public void accept(List<LogChunk> chunks) {
+                chunks.forEach(chunk -> Protos.parse(BodyList.parser(), chunk.getBodies())
+                        .getBodiesList()
+                        .forEach(body -> offerBody(body, source)));
+            }
+
+            @Override
+            public void awaitCapacity(Runnable requestMore) {
+                commitLog.awaitAllApplied(requestMore);
+            }
+
+            @Override
+            public void finish(boolean isComplete) {
+                commitLog.awaitAllApplied(() -> finishSearch(new Search(source, ledger.getEpoch()), isComplete));
+            }
+        });
+    }
+
+    private void offerBody(ByteString body, String source) {
+        StoredPayout payout =
+                state.findPayout(Protos.parse(PayoutRequest.parser(), body).getIdempotencyKey());
+        if (payout != null) {
+            appender.restoreBody(payout, body, GapStatus.RECOVERED, source);
+        }
+    }
+
+    private void finishSearch(Search search, boolean isComplete) {
+        searching = false;
+        if (isComplete) {
+            completedSearches.add(search);
+            readSources.add(search.source());
+        } else {
+            failedAtMs.put(search.source(), context.getMonotonicMs());
+        }
+        searchNext();
+    }
+}

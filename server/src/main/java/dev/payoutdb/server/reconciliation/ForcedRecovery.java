@@ -1,0 +1,158 @@
+package dev.payoutdb.server.reconciliation;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.ClaimFence;
+import dev.payoutdb.core.proto.ClaimScan;
+import dev.payoutdb.core.proto.ClaimScanReply;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.ReceiptScan;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.Ledger;
+import dev.payoutdb.server.writes.PayoutAppender;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The extra steps after a forced failover, whose unknown range may hold any payout, send or claim. It reads the
+ * provider's log at once, to show the operator what it can, and again after the operator has confirmed that nothing
+ * more can arrive. Then it rebuilds the key claims from every shard.
+ */
+final class ForcedRecovery {
+    private static final long CHECK_INTERVAL_MS = 250;
+    private static final long CLAIM_SCAN_TIMEOUT_MS = 1_500;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final ReceiptReader reader;
+    private final ReceiptVerifier verifier;
+    private boolean running;
+    private boolean previewed;
+
+    ForcedRecovery(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            ReceiptReader reader,
+            ReceiptVerifier verifier) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        this.reader = reader;
+        this.verifier = verifier;
+    }
+
+    void start() {
+        if (!getForcedLedgers().isEmpty()) {
+            scope.repeat(CHECK_INTERVAL_MS, this::runNextStep);
+        }
+    }
+
+    private List<Ledger> getForcedLedgers() {
+        return context.getState().getLedgers().getOpen().stream()
+                .filter(Ledger::isForced)
+                .toList();
+    }
+
+    private void runNextStep() {
+        List<Ledger> ledgers = getForcedLedgers();
+        if (running || ledgers.isEmpty() || !context.getState().getLedgers().areAllReconciled()) {
+            return;
+        }
+        List<Ledger> unread = ledgers.stream()
+                .filter(ledger -> ledger.isFenceConfirmed() && !ledger.areReceiptsRead())
+                .toList();
+        List<Ledger> unclaimed = ledgers.stream()
+                .filter(ledger -> ledger.areReceiptsRead() && !ledger.areClaimsRebuilt())
+                .toList();
+        if (!unread.isEmpty() || !previewed) {
+            running = true;
+            ReceiptRead read = ReceiptRead.newBuilder()
+                    .setScan(ReceiptScan.newBuilder().setIncludeClaimedKeys(true))
+                    .setIncludeBodies(true)
+                    .build();
+            reader.readProvider(read, this::applyReceipts, isComplete -> {
+                previewed |= isComplete;
+                finishStep(isComplete ? unread : List.of(), Step.RECEIPTS_READ);
+            });
+        } else if (!unclaimed.isEmpty()) {
+            running = true;
+            scanClaims(0, 0, () -> finishStep(unclaimed, Step.CLAIMS_REBUILT));
+        }
+    }
+
+    private void finishStep(List<Ledger> ledgers, Step step) {
+        ledgers.forEach(ledger -> commitLog.append(Reconciler.createStep(ledger, step, LedgerUpdate.newBuilder())));
+        commitLog.awaitAllApplied(() -> running = false);
+    }
+
+    private void applyReceipts(List<Receipt> receipts) {
+        ShardMap shardMap = context.getTopology().getShardMap();
+        List<Receipt> ownReceipts = new ArrayList<>();
+        for (Receipt receipt : receipts) {
+            PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+            if (shardMap.getClaimShard(request.getIdempotencyKey()) == context.shard()) {
+                appender.claimKey(KeyClaim.newBuilder()
+                        .setIdempotencyKey(request.getIdempotencyKey())
+                        .setAccountId(request.getAccountId())
+                        .build());
+            }
+            if (shardMap.getAccountShard(request.getAccountId()) == context.shard()) {
+                ownReceipts.add(receipt);
+            }
+        }
+        verifier.verify(ownReceipts, ReceiptVerifier.PROVIDER_SOURCE);
+    }
+
+    /** Reads the claims from {@code shard} and all later ones. It asks all of a shard's nodes, and the primary answers. */
+    private void scanClaims(int shard, long afterPosition, Runnable onRebuilt) {
+        if (shard == context.getTopology().getShardCount()) {
+            onRebuilt.run();
+            return;
+        }
+        ClaimFence fence = ClaimFence.newBuilder()
+                .setClaimShard(context.shard())
+                .setMinimumEpoch(context.getState().getLedgers().getForcedEpoch())
+                .build();
+        Scope attempt = context.createScope();
+        Cancellable retry = scope.schedule(CLAIM_SCAN_TIMEOUT_MS, () -> {
+            attempt.close();
+            scanClaims(shard, afterPosition, onRebuilt);
+        });
+        for (ProcessSpec node : context.getTopology().getNodes(shard)) {
+            Envelope.Builder request = Envelope.newBuilder()
+                    .setShard(shard)
+                    .setClaimScan(ClaimScan.newBuilder().setFence(fence).setAfterPosition(afterPosition));
+            attempt.request(
+                    node.name(),
+                    request,
+                    CLAIM_SCAN_TIMEOUT_MS,
+                    envelope -> scope.guard(() -> {
+                                attempt.close();
+                                retry.cancel();
+                                ClaimScanReply reply = envelope.getClaimScanReply();
+                                reply.getClaimsList().forEach(appender::claimKey);
+                                commitLog.awaitAllApplied(() -> scanClaims(
+                                        reply.getLast() ? shard + 1 : shard,
+                                        reply.getLast() ? 0 : reply.getNextPosition(),
+                                        onRebuilt));
+                            })
+                            .run(),
+                    () -> {});
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.payoutdb.server.reconciliation;
+
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Reads receipts through the gateways, page by page. */
+final class ReceiptReader {
+    /** For a gateway that is not pulling, and so is probably dead. */
+    private static final long SILENT_GATEWAY_TIMEOUT_MS = 700;
+
+    private static final long STORE_TIMEOUT_MS = 2_000;
+    private static final long PROVIDER_TIMEOUT_MS = 15_000;
+    private static final long RETRY_DELAY_MS = 200;
+    private static final int MAX_ATTEMPTS_PER_PAGE = 3;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final Predicate<String> isPulling;
+    private int failureCount;
+
+    ReceiptReader(ShardContext context, Scope scope, CommitLog commitLog, Predicate<String> isPulling) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.isPulling = isPulling;
+    }
+
+    /** Reads the store of {@code gateway}. {@code onFinished} learns whether it was read to its end. */
+    void readStore(String gateway, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        new Transfer(() -> gateway, STORE_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
+    }
+
+    /** Reads from the provider through any gateway. {@code onFinished} learns whether every page was read. */
+    void readProvider(ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
+    }
+
+    /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */
+    private String selectGateway() {
+        List<String> gateways = context.getProcessNames(ProcessKind.GATEWAY);
+        List<String> pulling = gateways.stream().filter(isPulling).toList();
+        List<String> candidates = pulling.isEmpty() ? gateways : pulling;
+        return candidates.get(failureCount % candidates.size());
+    }
+
+    private final class Transfer {
+        private final Supplier<String> gatewaySelector;
+        private final long timeoutMs;
+        private final Consumer<List<Receipt>> onPage;
+        private final Consumer<Boolean> onFinished;
+
+        Transfer(
+                Supplier<String> gatewaySelector,
+                long timeoutMs,
+                Consumer<List<Receipt>> onPage,
+                Consumer<Boolean> onFinished) {
+            this.gatewaySelector = gatewaySelector;
+            this.timeoutMs = timeoutMs;
+            this.onPage = onPage;
+            this.onFinished = onFinished;
+        }
+
+        void requestPage(ReceiptRead read, int attempt) {
+            String gateway = gatewaySelector.get();
+            boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
+            scope.request(
+                    gateway,
+                    context.createMessage().setReceiptRead(read),
+                    isKnownAlive ? timeoutMs : SILENT_GATEWAY_TIMEOUT_MS,
+                    reply -> receivePage(read, reply.getReceiptPage(), attempt),
+                    () -> retry(gateway, read, attempt));
+        }
+
+        private void receivePage(ReceiptRead read, ReceiptPage page, int attempt) {
+            if (page.getFailed()) {
+                scope.schedule(RETRY_DELAY_MS, () -> retry(gatewaySelector.get(), read, attempt));
+                return;
+            }
+            long previousEndPosition = commitLog.getEndPosition();
+            onPage.accept(page.getReceiptsList());
+            if (page.getNextCursor().isEmpty()) {
+                commitLog.awaitAllApplied(() -> onFinished.accept(true));
+                return;
+            }
+            Runnable requestNext = () ->
+                    requestPage(read.toBuilder().setCursor(page.getNextCursor()).build(), 1);
+            // One page may be uncommitted while the next is in transit.
+            commitLog.awaitApplied(
+                    commitLog.getEndPosition() > previousEndPosition ? previousEndPosition : 0, requestNext);
+        }
+
+        private void retry(String gateway, ReceiptRead read, int attempt) {
+            boolean isStoreRead = read.hasStoredAfterPosition();
+            failureCount += isStoreRead ? 0 : 1;
+            if (attempt < MAX_ATTEMPTS_PER_PAGE && (!isStoreRead || isPulling.test(gateway))) {
+                requestPage(read, attempt + 1);
+            } else {
+                onFinished.accept(false);
+            }
+        }
+    }
+}

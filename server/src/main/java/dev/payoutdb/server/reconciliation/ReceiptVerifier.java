@@ -1,0 +1,143 @@
+package dev.payoutdb.server.reconciliation;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.Contradiction;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.outbox.BatchMonitor;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.Ledger;
+import dev.payoutdb.server.state.PayoutRules;
+import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.writes.PayoutAppender;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares receipts with the shard's state, and appends what they prove or contradict. */
+final class ReceiptVerifier {
+    static final String PROVIDER_SOURCE = "provider";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptVerifier.class);
+
+    private final ShardContext context;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final ShardState state;
+
+    /** The receipt IDs that are appended and not yet applied, by key. */
+    private final Map<String, String> unappliedReceiptIds = new HashMap<>();
+
+    ReceiptVerifier(ShardContext context, CommitLog commitLog, PayoutAppender appender) {
+        this.context = context;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        state = context.getState();
+    }
+
+    /** Verifies {@code receipts} from {@code source}, and returns how many contradict the state. */
+    int verify(List<Receipt> receipts, String source) {
+        BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
+        long forcedEpoch =
+                state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
+        int contradictionCount = 0;
+        for (Receipt receipt : receipts) {
+            StoredPayout payout = state.findPayout(receipt.getIdempotencyKey());
+            String explanation = payout == null
+                    ? verifyUnknown(receipt, forcedEpoch, outcome)
+                    : verifyKnown(receipt, payout, source, forcedEpoch != 0, outcome);
+            if (explanation != null) {
+                contradictionCount++;
+                appendContradiction(receipt, source, explanation);
+            }
+        }
+        if (outcome.getReceiptsCount() > 0) {
+            List<Receipt> settled = outcome.getReceiptsList();
+            commitLog.awaitApplied(
+                    commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
+                    () -> settled.forEach(receipt -> unappliedReceiptIds.remove(receipt.getIdempotencyKey())));
+        }
+        return contradictionCount;
+    }
+
+    private @Nullable String verifyKnown(
+            Receipt receipt,
+            StoredPayout payout,
+            String source,
+            boolean hasUnknownRange,
+            BatchOutcome.Builder outcome) {
+        if (!receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
+            return "receipt_id=%s is for other content than the payout with this key."
+                    .formatted(receipt.getReceiptId());
+        }
+        if (!receipt.getBody().isEmpty()) {
+            appender.restoreBody(payout, receipt.getBody(), GapStatus.RECONSTRUCTED, source);
+        }
+        if (!payout.getReceiptId().isEmpty()) {
+            boolean isResultEqual =
+                    payout.hasResolvedBy() || receipt.getDeclined() == (payout.getState() == PayoutState.DECLINED);
+            return isResultEqual
+                    ? explainSecondReceipt(payout.getReceiptId(), receipt)
+                    : "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
+        }
+        String secondReceipt = settle(receipt, outcome);
+        if (secondReceipt == null && PayoutRules.isProvenUnsent(payout) && !hasUnknownRange) {
+            return "receipt_id=%s exists, although the log shows no send. The payout will not be sent again."
+                    .formatted(receipt.getReceiptId());
+        }
+        return secondReceipt;
+    }
+
+    private @Nullable String verifyUnknown(Receipt receipt, long forcedEpoch, BatchOutcome.Builder outcome) {
+        if (forcedEpoch == 0) {
+            return "receipt_id=%s is for a payout that this shard never committed.".formatted(receipt.getReceiptId());
+        }
+        if (receipt.getBody().isEmpty() || appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0) {
+            // The scan of the provider's log, which sign-off waits for, has the body.
+            return receipt.getBody().isEmpty() ? null : settle(receipt, outcome);
+        }
+        appender.appendPayout(Protos.parse(PayoutRequest.parser(), receipt.getBody()), receipt.getBody(), forcedEpoch);
+        return settle(receipt, outcome);
+    }
+
+    private @Nullable String settle(Receipt receipt, BatchOutcome.Builder outcome) {
+        String appendedId = unappliedReceiptIds.putIfAbsent(receipt.getIdempotencyKey(), receipt.getReceiptId());
+        if (appendedId != null) {
+            return explainSecondReceipt(appendedId, receipt);
+        }
+        outcome.addReceipts(BatchMonitor.toEvidence(receipt));
+        return null;
+    }
+
+    private static @Nullable String explainSecondReceipt(String knownReceiptId, Receipt receipt) {
+        return knownReceiptId.equals(receipt.getReceiptId())
+                ? null
+                : "The provider has two receipts for this key: receipt_id=%s and receipt_id=%s."
+                        .formatted(knownReceiptId, receipt.getReceiptId());
+    }
+
+    private void appendContradiction(Receipt receipt, String source, String explanation) {
+        List<Ledger> openLedgers = state.getLedgers().getOpen();
+        long ledgerEpoch = openLedgers.isEmpty()
+                ? commitLog.getEpoch()
+                : openLedgers.getLast().getEpoch();
+        LOG.warn("Contradiction on shard={} from source={}: {}", context.shard(), source, explanation);
+        commitLog.append(LogRecord.newBuilder()
+                .setLedgerUpdate(LedgerUpdate.newBuilder()
+                        .setLedgerEpoch(ledgerEpoch)
+                        .setContradiction(Contradiction.newBuilder()
+                                .setIdempotencyKey(receipt.getIdempotencyKey())
+                                .setSource(source)
+                                .setExplanation(explanation))));
+    }
+}

@@ -1,0 +1,227 @@
+package dev.payoutdb.server.reconciliation;
+
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.state.Ledger;
+import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.state.StateListener;
+import dev.payoutdb.server.writes.PayoutAppender;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes every open ledger, also those of earlier epochs. After the gateways are fenced, it reads the original
+ * bodies and the gateways' receipts in parallel, reconstructs from receipts what is still unresolved, asks the provider
+ * about the rest, commits the result, and signs off if the policy allows.
+ */
+public final class Reconciler implements StateListener {
+    private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+    /** How long after the promotion unresolved entries wait for further sources to show themselves. */
+    private static final long SOURCE_WAIT_MS = 700;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final BodyRecovery bodyRecovery;
+    private final ShardState state;
+    private final ReceiptReader reader;
+    private final ReceiptVerifier verifier;
+    private final ReceiptLookups lookups;
+    private final ForcedRecovery forcedRecovery;
+    private final LogComparison comparison;
+    private final Set<String> checkedSources = new TreeSet<>();
+    private final Set<String> unreachableSources = new TreeSet<>();
+    private final Set<Long> appendedSignOffs = new HashSet<>();
+    private List<String> bodySources = List.of();
+    private long startedAtMs;
+    private boolean fenced;
+    private boolean bodiesSearched;
+    private boolean storesRead;
+    private boolean reconstructing;
+
+    public Reconciler(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            BodyRecovery bodyRecovery,
+            Predicate<String> isGatewayPulling) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.bodyRecovery = bodyRecovery;
+        state = context.getState();
+        reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
+        verifier = new ReceiptVerifier(context, commitLog, appender);
+        lookups = new ReceiptLookups(
+                context,
+                scope,
+                commitLog,
+                reader,
+                verifier,
+                () -> state.getLedgers().areAllReconciled());
+        forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, reader, verifier);
+        comparison = new LogComparison(context, scope, commitLog, reader, verifier);
+    }
+
+    /** Starts the cross-check. {@code bodySources} are all the processes that may have bodies. */
+    public void start(List<String> bodySources) {
+        this.bodySources = bodySources;
+        startedAtMs = context.getMonotonicMs();
+        context.listen(scope, this);
+        readStores(false, () -> {
+            storesRead = true;
+            reconstructIfReady();
+        });
+        bodyRecovery.start(this::onBodySourcesRead);
+        lookups.start();
+        forcedRecovery.start();
+        comparison.start();
+    }
+
+    /** Reports the promotion, now that no batch of an older epoch can begin to be written. */
+    public void onGatewaysFenced() {
+        fenced = true;
+        state.getLedgers().getOpen().stream()
+                .filter(ledger -> !ledger.isPromoted())
+                .forEach(ledger -> commitLog.append(createStep(ledger, Step.PROMOTED, LedgerUpdate.newBuilder())));
+        reconstructIfReady();
+    }
+
+    private void onBodySourcesRead() {
+        if (!bodiesSearched && (countUnresolved() == 0 || context.getMonotonicMs() - startedAtMs >= SOURCE_WAIT_MS)) {
+            bodiesSearched = true;
+            reconstructIfReady();
+        }
+    }
+
+    private List<Ledger> getUnreconciled() {
+        return state.getLedgers().getOpen().stream()
+                .filter(ledger -> !ledger.isReconciled())
+                .toList();
+    }
+
+    private long countUnresolved() {
+        return getUnreconciled().stream().mapToLong(Ledger::countUnresolved).sum();
+    }
+
+    /** Reads the receipts of the gap's batches, including those of payouts that the standby did receive. */
+    private void readStores(boolean includeBodies, Runnable onRead) {
+        OptionalLong afterPosition = getUnreconciled().stream()
+                .filter(ledger -> ledger.getStart().getReplayPosition() < ledger.getEndPosition())
+                .mapToLong(ledger -> ledger.getStart().getReplayPosition())
+                .min();
+        Set<String> remaining =
+                new TreeSet<>(afterPosition.isPresent() ? context.getProcessNames(ProcessKind.GATEWAY) : List.of());
+        remaining.removeAll(unreachableSources);
+        if (remaining.isEmpty()) {
+            onRead.run();
+            return;
+        }
+        ReceiptRead read = ReceiptRead.newBuilder()
+                .setStoredAfterPosition(afterPosition.orElseThrow())
+                .setIncludeBodies(includeBodies)
+                .build();
+        for (String gateway : List.copyOf(remaining)) {
+            reader.readStore(gateway, read, receipts -> verifier.verify(receipts, gateway), isComplete -> {
+                (isComplete ? checkedSources : unreachableSources).add(gateway);
+                remaining.remove(gateway);
+                if (remaining.isEmpty()) {
+                    onRead.run();
+                }
+            });
+        }
+    }
+
+    private void reconstructIfReady() {
+        if (reconstructing || !fenced || !bodiesSearched || !storesRead) {
+            return;
+        }
+        reconstructing = true;
+        commitLog.awaitAllApplied(() -> {
+            if (getUnreconciled().stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0)) {
+                readStores(true, this::askProvider);
+            } else {
+                askProvider();
+            }
+        });
+    }
+
+    private void askProvider() {
+        boolean hasQuestions = state.getHeader().getUncertainCount() > 0
+                || getUnreconciled().stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0);
+        if (!hasQuestions) {
+            commitResult();
+            return;
+        }
+        lookups.runPass(isComplete -> {
+            (isComplete ? checkedSources : unreachableSources).add(ReceiptVerifier.PROVIDER_SOURCE);
+            commitResult();
+        });
+    }
+
+    private void commitResult() {
+        checkedSources.addAll(bodyRecovery.getReadSources());
+        if (countUnresolved() > 0) {
+            bodySources.stream()
+                    .filter(source -> !checkedSources.contains(source))
+                    .forEach(unreachableSources::add);
+        }
+        for (Ledger ledger : getUnreconciled()) {
+            LOG.info(
+                    "Reconciled the ledger of epoch={} with unresolved={}",
+                    ledger.getEpoch(),
+                    ledger.countUnresolved());
+            commitLog.append(createStep(
+                    ledger,
+                    Step.RECONCILED,
+                    LedgerUpdate.newBuilder()
+                            .addAllCheckedSources(checkedSources)
+                            .addAllUnreachableSources(unreachableSources)));
+            // Applying it checks the blockers, so the sign-off can share the result's commit.
+            appendSignOffIfAutomatic(ledger);
+        }
+    }
+
+    /** Signs off the ledgers whose last blocker has gone, such as a contradiction that an operator settled. */
+    @Override
+    public void onApplied() {
+        if (!state.getLedgers().areAllSignedOff()) {
+            state.getLedgers().getOpen().stream()
+                    .filter(ledger -> ledger.getSignOffBlockers().isEmpty())
+                    .forEach(this::appendSignOffIfAutomatic);
+        }
+    }
+
+    private void appendSignOffIfAutomatic(Ledger ledger) {
+        boolean isAutomatic = switch (ledger.getStart().getCause()) {
+            case FORCED_FAILOVER -> false;
+            case NEW_CLUSTER, RESTART, SWITCHOVER ->
+                ledger.isEmpty() || !context.getTopology().isManualSignOff();
+            default -> !context.getTopology().isManualSignOff();
+        };
+        if (isAutomatic && appendedSignOffs.add(ledger.getEpoch())) {
+            commitLog.awaitApplied(
+                    commitLog.append(createStep(ledger, Step.SIGNED_OFF, LedgerUpdate.newBuilder())),
+                    () -> appendedSignOffs.remove(ledger.getEpoch()));
+        }
+    }
+
+    static LogRecord.Builder createStep(Ledger ledger, Step step, LedgerUpdate.Builder update) {
+        return LogRecord.newBuilder()
+                .setLedgerUpdate(update.setLedgerEpoch(ledger.getEpoch()).setStep(step));
+    }
+}
