@@ -44,6 +44,8 @@ public final class PayoutJson {
             "replaces");
     private static final List<String> DESTINATION_FIELDS = List.of("routing_number", "account_number", "holder_name");
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
+    /** Bounds the memory that one request takes before it is validated. */
+    private static final int MAX_BUFFERED_METADATA_ENTRIES = 1_000;
 
     private PayoutJson() {}
 
@@ -239,6 +241,9 @@ public final class PayoutJson {
                     : Optional.of(readString(parser, prefix, key));
             if (entries.put(key, value) != null) {
                 throw new InvalidPayoutException(formatPath(prefix, key), "appears twice");
+            }
+            if (entries.size() > MAX_BUFFERED_METADATA_ENTRIES) {
+                throw PayoutValidator.createMetadataCountError();
             }
         }
         entries.forEach((key, value) -> value.ifPresent(text ->

@@ -80,10 +80,13 @@ public final class PayoutValidator {
         return new InvalidPayoutException("amount_minor", "must be a JSON integer from 1 to " + MAX_AMOUNT_MINOR);
     }
 
+    public static InvalidPayoutException createMetadataCountError() {
+        return new InvalidPayoutException("metadata", "must have at most %d entries".formatted(MAX_METADATA_ENTRIES));
+    }
+
     private static void validateMetadata(List<MetadataEntry> entries) throws InvalidPayoutException {
         if (entries.size() > MAX_METADATA_ENTRIES) {
-            throw new InvalidPayoutException(
-                    "metadata", "must have at most %d entries".formatted(MAX_METADATA_ENTRIES));
+            throw createMetadataCountError();
         }
         String previousKey = "";
         for (MetadataEntry entry : entries) {

@@ -36,6 +36,8 @@ public enum Setting {
     READ_TIMEOUT_MS(2_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */
     PRIMARY_READ_SHARE_PERCENT(30),
+    /** A gateway keeps the receipts of the batches within this many log positions of a shard's newest batch. */
+    RECEIPT_RETENTION_POSITIONS(2_000_000),
     /**
      * The provider's contractual bound on a request's lifetime plus its receipt's delay, or 0 for none. With a bound,
      * an empty lookup after it returns an uncertain payout to the outbox without an operator. It is off because a

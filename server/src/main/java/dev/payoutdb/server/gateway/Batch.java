@@ -1,0 +1,11 @@
+package dev.payoutdb.server.gateway;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** A committed outbox batch that a primary handed over. */
+record Batch(IssuedPull pull, long position, List<ByteString> bodies, long receivedAtMs) {
+    int getPayoutCount() {
+        return bodies.size();
+    }
+}

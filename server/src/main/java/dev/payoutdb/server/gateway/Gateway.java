@@ -1,0 +1,286 @@
+package dev.payoutdb.server.gateway;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BatchReport;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.FinalPullList;
+import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends committed outbox batches to the bank, each at most once, and attests what it did not send.
+ *
+ * <p>It pulls from every shard's primary while it can send. The primary commits a batch that names the pull and this
+ * incarnation, and hands it over. {@link PullTable} then lets it be either written or abandoned, never both, and a
+ * primary batches a payout again only after an attestation that it was abandoned.
+ */
+public final class Gateway {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    /** Batches that arrive within one tick share a request. */
+    private static final long TICK_MS = 5;
+    /** How long an orderly stop waits for requests in flight. */
+    private static final long DRAIN_TIMEOUT_MS = 5_000;
+    /** The submissions after which a waiting lookup or scan gets a permit, however urgent the next submission is. */
+    private static final int SUBMISSIONS_PER_LOOKUP = 3;
+
+    private static final int SUBMISSIONS_PER_SCAN_PAGE = 19;
+
+    private enum Phase {
+        RUNNING,
+        /** No write can begin. Requests in flight finish, and queries are answered. */
+        DRAINING,
+        FLUSHING,
+        STOPPED
+    }
+
+    private final Environment environment;
+    private final BankProvider provider;
+    private final long incarnation;
+    private final List<ShardPuller> pullers = new ArrayList<>();
+    private final RequestLimiter limiter;
+    private final ReceiptStore store;
+    private final PullScheduler scheduler;
+    private final BatchSender sender;
+    private final ReceiptLookups lookups;
+    private final ReceiptLogScanner scanner;
+    private final List<Runnable> stopCallbacks = new ArrayList<>();
+    private Phase phase = Phase.RUNNING;
+    private long drainDeadlineMs;
+    private long submissionsSinceLookup;
+    private long submissionsSinceScanPage;
+
+    /** Creates an incarnation. The caller closes {@code provider} and {@code rows} after {@link #stop} completes. */
+    public Gateway(Environment environment, BankProvider provider, KeyValueStore rows) {
+        this.environment = environment;
+        this.provider = provider;
+        this.incarnation = environment.createRandomId();
+        long nowMs = environment.loop().monotonicMillis();
+        for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
+            pullers.add(new ShardPuller(environment, shard, incarnation));
+        }
+        this.limiter = new RequestLimiter(provider, nowMs);
+        this.store = new ReceiptStore(environment, rows);
+        this.scheduler = new PullScheduler(pullers, provider, limiter, nowMs);
+        this.sender = new BatchSender(environment, provider, limiter, store, pullers);
+        this.lookups = new ReceiptLookups(provider, limiter);
+        this.scanner = new ReceiptLogScanner(environment, provider, limiter);
+    }
+
+    /** Starts to pull. It is called once, on the loop. */
+    public void start() {
+        LOG.info("Gateway {} starts with incarnation={}", environment.processName(), incarnation);
+        registerGauge("queued.payouts", BatchSender::getQueuedPayoutCount, sender);
+        registerGauge("requests.in.flight", BatchSender::getInFlightRequestCount, sender);
+        registerGauge("request.rate.limit", RequestLimiter::getRequestsPerSecond, limiter);
+        registerGauge("provider.ready", adapter -> adapter.isReady() ? 1 : 0, provider);
+        registerGauge(
+                "remembered.pulls",
+                shards -> shards.stream()
+                        .mapToInt(puller -> puller.getTable().getWrittenCount())
+                        .sum(),
+                pullers);
+        environment.network().setReceiver(this::receive);
+        for (ProcessSpec node : environment.getTopology().getProcesses(ProcessKind.NODE)) {
+            environment.network().keepConnected(node.name());
+        }
+        runTick();
+    }
+
+    /**
+     * Stops pulling, abandons what is unwritten, waits a bounded time for the requests in flight, and makes the final
+     * list durable. {@code onStopped} then runs on the loop, and the store is not used again.
+     */
+    public void stop(Runnable onStopped) {
+        if (phase == Phase.STOPPED) {
+            environment.loop().execute(onStopped);
+            return;
+        }
+        stopCallbacks.add(onStopped);
+        if (phase == Phase.RUNNING) {
+            phase = Phase.DRAINING;
+            drainDeadlineMs = environment.loop().monotonicMillis() + DRAIN_TIMEOUT_MS;
+            pullers.forEach(ShardPuller::abandonAllUnwritten);
+            sender.removeUnsendableBatches();
+            // The list is already valid, since it can only shrink. A kill during the drain then loses no attestation.
+            writeFinalList();
+        }
+    }
+
+    private void runTick() {
+        long nowMs = environment.loop().monotonicMillis();
+        limiter.advanceTo(nowMs);
+        lookups.checkTimeouts(nowMs);
+        scanner.checkTimeouts(nowMs);
+        if (phase == Phase.RUNNING) {
+            pullers.forEach(puller -> puller.checkTimeouts(nowMs));
+            sender.removeUnsendableBatches();
+            sendRequests(nowMs);
+            scheduler.sendPulls(nowMs, sender.getQueuedPayoutCount());
+        } else if (phase == Phase.DRAINING && (sender.getInFlightRequestCount() == 0 || nowMs >= drainDeadlineMs)) {
+            phase = Phase.FLUSHING;
+            writeFinalList();
+            store.close();
+        } else if (phase == Phase.FLUSHING && store.isIdle()) {
+            phase = Phase.STOPPED;
+            LOG.info("Gateway stopped with {} requests unanswered", sender.getInFlightRequestCount());
+            stopCallbacks.forEach(Runnable::run);
+            return;
+        }
+        environment.loop().schedule(TICK_MS, this::runTick);
+    }
+
+    /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. */
+    private void sendRequests(long nowMs) {
+        while (limiter.hasPermit()) {
+            boolean urgent = sender.isUrgent(nowMs);
+            Optional<String> scanCursor = scanner.findNextFetch(nowMs);
+            boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
+            if (!scanOverdue && lookups.hasLookups() && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
+                submissionsSinceLookup = 0;
+                lookups.sendRequest();
+            } else if (scanOverdue || (scanCursor.isPresent() && !urgent)) {
+                submissionsSinceScanPage = 0;
+                scanner.sendRequest(scanCursor.orElseThrow());
+            } else if (sender.hasBatches()) {
+                submissionsSinceLookup++;
+                submissionsSinceScanPage++;
+                sender.sendRequest();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void receive(String peer, Envelope envelope) {
+        int shard = envelope.getShard();
+        if (phase == Phase.FLUSHING || phase == Phase.STOPPED || shard < 0 || shard >= pullers.size()) {
+            return;
+        }
+        ShardPuller puller = pullers.get(shard);
+        switch (envelope.getMessageCase()) {
+            case HANDOVER -> handleHandover(puller, peer, envelope.getHandover());
+            case BATCH_QUERY -> handleBatchQuery(puller, peer, envelope);
+            case RECEIPT_READ -> handleReceiptRead(peer, envelope);
+            case NODE_STATUS -> {
+                NodeStatus status = envelope.getNodeStatus();
+                puller.observePrimary(status.getEpoch(), status.getPrimary());
+                puller.handleRefusal(envelope.getRequestId());
+            }
+            default -> LOG.debug("Ignored message={} from peer={}", envelope.getMessageCase(), peer);
+        }
+    }
+
+    private void handleHandover(ShardPuller puller, String peer, Handover handover) {
+        if (handover.getPull().getGatewayIncarnation() != incarnation) {
+            return;
+        }
+        PullTable table = puller.getTable();
+        long sequence = handover.getPull().getSequence();
+        Optional<IssuedPull> pull = puller.closePull(peer, handover);
+        pull.ifPresent(closed -> scheduler.settlePull(closed, handover.getBodiesCount()));
+        if (handover.getBodiesCount() == 0) {
+            pull.ifPresent(_ -> table.abandon(sequence));
+        } else if (pull.isPresent() && table.acceptHandover(sequence)) {
+            sender.enqueue(new Batch(
+                    pull.get(),
+                    handover.getBatchPosition(),
+                    handover.getBodiesList(),
+                    environment.loop().monotonicMillis()));
+        } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
+            // A late handover. The report frees its payouts without waiting for the primary's query.
+            puller.sendReport(PullStatus.newBuilder()
+                    .setPull(handover.getPull())
+                    .setState(PullStatus.State.ABANDONED)
+                    .build());
+        }
+        table.raiseFloor(handover.getFloorSequence());
+    }
+
+    private void handleBatchQuery(ShardPuller puller, String peer, Envelope request) {
+        puller.observePrimary(request.getBatchQuery().getEpoch(), peer);
+        List<PullStatus> statuses = new ArrayList<>();
+        long byteCount = 0;
+        for (PullId pull : request.getBatchQuery().getPullsList()) {
+            PullStatus status = attestPull(request.getShard(), pull);
+            byteCount += status.getSerializedSize();
+            // Every state is answered. Once the reply is near the message limit, a pull with receipts is reported as
+            // still WRITING, which makes the primary ask again.
+            boolean deferred = byteCount > Network.MAX_MESSAGE_BYTES / 2 && status.getReceiptsCount() > 0;
+            statuses.add(
+                    deferred
+                            ? status.toBuilder()
+                                    .setState(PullStatus.State.WRITING)
+                                    .clearReceipts()
+                                    .build()
+                            : status);
+        }
+        BatchReport.Builder report = BatchReport.newBuilder().addAllStatuses(statuses);
+        environment
+                .network()
+                .send(peer, Protos.createReply(request).setBatchReport(report).build());
+    }
+
+    private PullStatus attestPull(int shard, PullId pull) {
+        PullStatus.Builder status = PullStatus.newBuilder().setPull(pull);
+        if (pull.getGatewayIncarnation() == incarnation) {
+            status.setState(pullers.get(shard).attest(pull.getSequence()));
+            if (status.getState() == PullStatus.State.WRITTEN) {
+                store.findReceipts(shard, pull).ifPresent(status::addAllReceipts);
+            }
+            return status.build();
+        }
+        Optional<List<Receipt>> receipts = store.findReceipts(shard, pull);
+        if (receipts.isPresent()) {
+            return status.setState(PullStatus.State.WRITTEN)
+                    .addAllReceipts(receipts.get())
+                    .build();
+        }
+        return status.setState(store.findFinalList(pull.getGatewayIncarnation())
+                        .filter(list -> shard < list.getShardsCount())
+                        .map(list -> PullTable.attestFromFinalList(list.getShards(shard), pull.getSequence()))
+                        .orElse(PullStatus.State.NOT_ATTESTED))
+                .build();
+    }
+
+    private void handleReceiptRead(String peer, Envelope request) {
+        ReceiptRead read = request.getReceiptRead();
+        long nowMs = environment.loop().monotonicMillis();
+        Consumer<ReceiptPage> sendPage = page -> environment
+                .network()
+                .send(peer, Protos.createReply(request).setReceiptPage(page).build());
+        switch (read.getSourceCase()) {
+            case STORED_AFTER_POSITION -> store.readRange(request.getShard(), read, sendPage);
+            case LOOKUP -> lookups.enqueue(read, nowMs, sendPage);
+            case SCAN -> scanner.enqueue(request.getShard(), read, nowMs, sendPage);
+            case SOURCE_NOT_SET -> sendPage.accept(ReceiptLookups.FAILED_PAGE);
+        }
+    }
+
+    private void writeFinalList() {
+        FinalPullList.Builder list = FinalPullList.newBuilder();
+        pullers.forEach(puller -> list.addShards(puller.getTable().createFinalList()));
+        store.putFinalList(incarnation, list.build());
+    }
+
+    private <T> void registerGauge(String name, ToDoubleFunction<T> getValue, T source) {
+        Gauge.builder("payoutdb.gateway." + name, source, getValue).register(environment.metrics());
+    }
+}

@@ -1,0 +1,20 @@
+package dev.payoutdb.server.gateway;
+
+import dev.payoutdb.core.proto.PullId;
+
+/**
+ * A pull that this incarnation sent.
+ *
+ * @param prepaidCount the payouts for which {@link PullScheduler} has already reserved capacity
+ * @param deadlineNanos the send deadline, counted from the moment before the pull was sent
+ */
+record IssuedPull(
+        int shard, PullId id, long epoch, String primary, int maxPayouts, int prepaidCount, long deadlineNanos) {
+    long getSequence() {
+        return id.getSequence();
+    }
+
+    boolean isExpired(long nowNanos) {
+        return nowNanos - deadlineNanos >= 0;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.payoutdb.server.gateway;
+
+import java.util.List;
+
+/**
+ * Shares the provider's capacity between the shards. It pulls no faster than the gateway can send, because a payout
+ * that waits in the gateway becomes uncertain if the gateway crashes, and because a gateway that stops pulling lets the
+ * primary turn to another. See journal/gateway-sending.md.
+ */
+final class PullScheduler {
+    /** No pull is sent while the queued payouts need longer than this to send. */
+    private static final double MAX_QUEUE_SECONDS = 0.1;
+
+    private static final int MIN_QUEUED_REQUESTS = 2;
+    private static final int MAX_QUEUED_REQUESTS = 16;
+    private static final double BURST_SECONDS = 0.05;
+    /** If the pulls of all quiet shards are filled at once, sending them takes this long. */
+    private static final double QUIET_PULL_SECONDS = 0.2;
+
+    private static final long MAX_PERMIT_WAIT_MS = 250;
+
+    private final List<ShardPuller> pullers;
+    private final BankProvider provider;
+    private final RequestLimiter limiter;
+    /** In payouts. A busy shard's pull is charged in advance, and every pull is settled at its handover. */
+    private final TokenBucket credit;
+
+    private int nextShard;
+
+    PullScheduler(List<ShardPuller> pullers, BankProvider provider, RequestLimiter limiter, long nowMs) {
+        this.pullers = pullers;
+        this.provider = provider;
+        this.limiter = limiter;
+        this.credit = new TokenBucket(nowMs);
+    }
+
+    /** Sends the pulls that are due and affordable, in round-robin order. */
+    void sendPulls(long nowMs, int queuedPayoutCount) {
+        int requestSize = provider.getLimits().maxPayoutsPerRequest();
+        double requestRate = limiter.getRequestsPerSecond();
+        double payoutRate = requestRate * requestSize;
+        credit.refill(nowMs, payoutRate, Math.max(requestSize, payoutRate * BURST_SECONDS));
+        double queueLimit =
+                requestSize * Math.clamp(requestRate * MAX_QUEUE_SECONDS, MIN_QUEUED_REQUESTS, MAX_QUEUED_REQUESTS);
+        if (!provider.isReady() || limiter.getWaitMs() > MAX_PERMIT_WAIT_MS || queuedPayoutCount >= queueLimit) {
+            return;
+        }
+        int quietPullSize = Math.clamp((long) (payoutRate * QUIET_PULL_SECONDS / pullers.size()), 1, requestSize);
+        for (int visited = 0; visited < pullers.size() && credit.getWaitMs() == 0; visited++) {
+            ShardPuller puller = pullers.get(nextShard);
+            nextShard = (nextShard + 1) % pullers.size();
+            if (puller.isPullDue(nowMs)) {
+                int prepaidCount = puller.isBusy() ? requestSize : 0;
+                credit.take(prepaidCount);
+                puller.sendPull(Math.max(prepaidCount, quietPullSize), prepaidCount, nowMs);
+            }
+        }
+    }
+
+    void settlePull(IssuedPull pull, int payoutCount) {
+        credit.take(payoutCount - pull.prepaidCount());
+    }
+}

@@ -1,0 +1,132 @@
+package dev.payoutdb.server.gateway;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.payoutdb.core.proto.FinalPullList;
+import dev.payoutdb.core.proto.PullStatus;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The send state of one shard's pulls in one gateway incarnation. It alone decides whether a batch may be written.
+ *
+ * <pre>
+ * OPEN -> QUEUED -> WRITING -> WRITTEN
+ *   |       |          | (429, or provably unwritten)
+ *   +-------+----------+-> abandoned
+ * </pre>
+ *
+ * <p>An abandoned pull has no entry. That is final, because only {@link #issueSequence} creates entries and it never
+ * repeats a sequence. Below the floor, entries are deleted in every state, so absence proves nothing there.
+ */
+final class PullTable {
+    /** Bounds memory if the primary's floor stops rising. Raising the floor only gives up attestations. */
+    static final int MAX_WRITTEN_PULLS = 1 << 16;
+
+    /** Leaves room for the sequences that follow a queried one. */
+    private static final long MAX_SEQUENCE = 1L << 62;
+
+    private enum State {
+        OPEN,
+        QUEUED,
+        WRITING,
+        WRITTEN
+    }
+
+    /** OPEN and QUEUED. */
+    private final NavigableMap<Long, State> unwritten = new TreeMap<>();
+    /** WRITING and WRITTEN. */
+    private final NavigableMap<Long, State> written = new TreeMap<>();
+
+    private long nextSequence = 1;
+    private long floorSequence = 1;
+
+    long issueSequence() {
+        unwritten.put(nextSequence, State.OPEN);
+        return nextSequence++;
+    }
+
+    /** Returns true for the first handover of an open pull only. */
+    boolean acceptHandover(long sequence) {
+        return unwritten.replace(sequence, State.OPEN, State.QUEUED);
+    }
+
+    boolean isQueued(long sequence) {
+        return unwritten.get(sequence) == State.QUEUED;
+    }
+
+    /** Takes the permission to write. It succeeds at most once for a sequence. */
+    boolean beginWrite(long sequence) {
+        if (!unwritten.remove(sequence, State.QUEUED)) {
+            return false;
+        }
+        written.put(sequence, State.WRITING);
+        if (written.size() > MAX_WRITTEN_PULLS) {
+            raiseFloor(written.firstKey() + 1);
+        }
+        return true;
+    }
+
+    /** Records that the request ended, and may have reached the provider. */
+    void completeWrite(long sequence) {
+        written.replace(sequence, State.WRITING, State.WRITTEN);
+    }
+
+    /** Abandons a pull in WRITING. The caller has proof that the provider read none of the request. */
+    void revokeWrite(long sequence) {
+        written.remove(sequence, State.WRITING);
+    }
+
+    /** Abandons the pull unless its write has begun. */
+    void abandon(long sequence) {
+        unwritten.remove(sequence);
+    }
+
+    void abandonAllUnwritten() {
+        unwritten.clear();
+    }
+
+    /** Abandons the pull unless its write has begun, also if it is not issued yet, and returns what is then certain. */
+    PullStatus.State attest(long sequence) {
+        if (sequence < floorSequence || sequence > MAX_SEQUENCE) {
+            return PullStatus.State.NOT_ATTESTED;
+        }
+        abandon(sequence);
+        nextSequence = Math.max(nextSequence, sequence + 1);
+        State state = written.get(sequence);
+        if (state == null) {
+            return PullStatus.State.ABANDONED;
+        }
+        return state == State.WRITING ? PullStatus.State.WRITING : PullStatus.State.WRITTEN;
+    }
+
+    void raiseFloor(long sequence) {
+        floorSequence = Math.max(floorSequence, Math.min(sequence, nextSequence));
+        unwritten.headMap(floorSequence).clear();
+        written.headMap(floorSequence).clear();
+    }
+
+    int getWrittenCount() {
+        return written.size();
+    }
+
+    /** Lists the written pulls. It is final only if no pull is issued afterwards. */
+    FinalPullList.Shard createFinalList() {
+        checkState(unwritten.isEmpty(), "%s pulls can still be written", unwritten.size());
+        return FinalPullList.Shard.newBuilder()
+                .setFloorSequence(floorSequence)
+                .addAllWrittenSequences(written.keySet())
+                .build();
+    }
+
+    /** Attests a pull of a stopped incarnation, whether or not that incarnation ever issued it. */
+    static PullStatus.State attestFromFinalList(FinalPullList.Shard list, long sequence) {
+        if (sequence < list.getFloorSequence()) {
+            return PullStatus.State.NOT_ATTESTED;
+        }
+        return Collections.binarySearch(list.getWrittenSequencesList(), sequence) >= 0
+                ? PullStatus.State.WRITTEN
+                : PullStatus.State.ABANDONED;
+    }
+}

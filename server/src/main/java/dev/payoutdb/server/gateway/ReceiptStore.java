@@ -1,0 +1,209 @@
+package dev.payoutdb.server.gateway;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.FinalPullList;
+import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.KeyValueStore.Row;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A gateway's disk. Every row is an immutable fact, so an old or empty disk loses evidence but never misleads, and the
+ * provider has the receipts that it lacks.
+ *
+ * <pre>
+ * 'R' shard position epoch incarnation sequence -> ReceiptPage with the receipts of one batch
+ * 'P' shard incarnation sequence                -> the key of that row
+ * 'F' incarnation                               -> FinalPullList
+ * </pre>
+ *
+ * The epoch is in the key because a forced failover reuses positions.
+ */
+final class ReceiptStore {
+    private static final byte RECEIPTS = 'R';
+    private static final byte PULL_INDEX = 'P';
+    private static final byte FINAL_LIST = 'F';
+    private static final int SHARD_PREFIX_BYTES = 1 + Integer.BYTES;
+    private static final int PULL_ID_OFFSET = SHARD_PREFIX_BYTES + 2 * Long.BYTES;
+    private static final int SCAN_ROW_COUNT = 16;
+    private static final int TRIM_ROW_COUNT = 64;
+    /** A shard is trimmed each time that its position advances by this fraction of the retention. */
+    private static final int TRIMS_PER_RETENTION = 16;
+
+    private final Environment environment;
+    private final KeyValueStore rows;
+    /** By shard: the position below which the rows are deleted, or are being deleted. */
+    private final long[] trimPositions;
+
+    private int blockingTaskCount;
+    private boolean closed;
+
+    ReceiptStore(Environment environment, KeyValueStore rows) {
+        this.environment = environment;
+        this.rows = rows;
+        this.trimPositions = new long[environment.getTopology().getShardCount()];
+    }
+
+    static List<Receipt> stripBodies(List<Receipt> receipts) {
+        return receipts.stream().map(ReceiptStore::stripBody).toList();
+    }
+
+    static Receipt stripBody(Receipt receipt) {
+        return receipt.toBuilder().clearBody().build();
+    }
+
+    /** Records that the batch's request has ended. */
+    void putReceipts(Batch batch, List<Receipt> receipts) {
+        if (closed) {
+            return;
+        }
+        IssuedPull pull = batch.pull();
+        long incarnation = pull.id().getGatewayIncarnation();
+        byte[] key = createKey(RECEIPTS, pull.shard(), batch.position(), pull.epoch(), incarnation, pull.getSequence());
+        byte[] value = ReceiptPage.newBuilder().addAllReceipts(receipts).build().toByteArray();
+        byte[] indexKey = createKey(PULL_INDEX, pull.shard(), incarnation, pull.getSequence());
+        rows.write(List.of(new Mutation(key, value), new Mutation(indexKey, key)));
+
+        long retention = environment.getSetting(Setting.RECEIPT_RETENTION_POSITIONS);
+        long endPosition = batch.position() - retention;
+        long startPosition = trimPositions[pull.shard()];
+        if (endPosition - startPosition > retention / TRIMS_PER_RETENTION) {
+            trimPositions[pull.shard()] = endPosition;
+            runBlocking(() -> deleteRows(pull.shard(), startPosition, endPosition), () -> {});
+        }
+    }
+
+    /** Returns the receipts of a pull whose request has ended, without bodies, if the store has its row. */
+    Optional<List<Receipt>> findReceipts(int shard, PullId pull) {
+        byte[] key = rows.get(createKey(PULL_INDEX, shard, pull.getGatewayIncarnation(), pull.getSequence()));
+        byte[] value = key == null ? null : rows.get(key);
+        return Optional.ofNullable(value).map(page -> stripBodies(parseReceipts(page)));
+    }
+
+    /** Reads a page of a {@code stored_after_position} range on another thread, so that shards read in parallel. */
+    void readRange(int shard, ReceiptRead read, Consumer<ReceiptPage> onPage) {
+        long pageBytes = environment.getSetting(Setting.PAGE_BYTES);
+        ReceiptPage.Builder page = ReceiptPage.newBuilder();
+        runBlocking(() -> fillPage(shard, read, pageBytes, page), () -> onPage.accept(page.build()));
+    }
+
+    /** Makes {@code list} and all receipts durable. */
+    void putFinalList(long incarnation, FinalPullList list) {
+        rows.write(List.of(new Mutation(createFinalListKey(incarnation), list.toByteArray())));
+        runBlocking(rows::flush, () -> {});
+    }
+
+    Optional<FinalPullList> findFinalList(long incarnation) {
+        return Optional.ofNullable(rows.get(createFinalListKey(incarnation)))
+                .map(value -> Protos.parse(FinalPullList.parser(), value));
+    }
+
+    boolean isIdle() {
+        return blockingTaskCount == 0;
+    }
+
+    /** Ignores later receipts, so that the owner may close the underlying store once this one is idle. */
+    void close() {
+        closed = true;
+    }
+
+    private void fillPage(int shard, ReceiptRead read, long pageBytes, ReceiptPage.Builder page) {
+        // The cursor omits the shard prefix, so that no cursor can reach another shard's rows.
+        byte[] startKey = read.getCursor().isEmpty()
+                ? createKey(RECEIPTS, shard, read.getStoredAfterPosition() + 1)
+                : Bytes.concat(createKey(RECEIPTS, shard), read.getCursor().toByteArray());
+        byte[] endKey = createKey(RECEIPTS, shard + 1);
+        long byteCount = 0;
+        while (true) {
+            List<Row> scannedRows = rows.scan(startKey, endKey, SCAN_ROW_COUNT);
+            for (Row row : scannedRows) {
+                if (byteCount >= pageBytes) {
+                    page.setNextCursor(ByteString.copyFrom(row.key()).substring(SHARD_PREFIX_BYTES));
+                    return;
+                }
+                List<Receipt> receipts = parseReceipts(row.value());
+                for (Receipt receipt : read.getIncludeBodies() ? receipts : stripBodies(receipts)) {
+                    byteCount += receipt.getSerializedSize();
+                    page.addReceipts(receipt);
+                }
+            }
+            if (scannedRows.size() < SCAN_ROW_COUNT) {
+                return;
+            }
+            startKey = createSuccessorKey(scannedRows.getLast().key());
+        }
+    }
+
+    private void deleteRows(int shard, long startPosition, long endPosition) {
+        byte[] startKey = createKey(RECEIPTS, shard, startPosition);
+        byte[] endKey = createKey(RECEIPTS, shard, endPosition);
+        while (true) {
+            List<Row> expiredRows = rows.scan(startKey, endKey, TRIM_ROW_COUNT);
+            if (expiredRows.isEmpty()) {
+                return;
+            }
+            List<Mutation> deletions = new ArrayList<>();
+            for (Row row : expiredRows) {
+                ByteBuffer pullId = ByteBuffer.wrap(row.key()).position(PULL_ID_OFFSET);
+                deletions.add(new Mutation(row.key(), null));
+                deletions.add(new Mutation(createKey(PULL_INDEX, shard, pullId.getLong(), pullId.getLong()), null));
+            }
+            rows.write(deletions);
+            startKey = createSuccessorKey(expiredRows.getLast().key());
+        }
+    }
+
+    private void runBlocking(Runnable work, Runnable onComplete) {
+        blockingTaskCount++;
+        environment.loop().executeBlocking(work, () -> {
+            blockingTaskCount--;
+            onComplete.run();
+        });
+    }
+
+    /** The bodies and hashes of the result share {@code value} instead of copying it. */
+    private static List<Receipt> parseReceipts(byte[] value) {
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(value).newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return ReceiptPage.parseFrom(input).getReceiptsList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot parse a receipt row of %d bytes".formatted(value.length), e);
+        }
+    }
+
+    private static byte[] createKey(byte kind, int shard, long... parts) {
+        ByteBuffer key = ByteBuffer.allocate(SHARD_PREFIX_BYTES + parts.length * Long.BYTES);
+        key.put(kind).putInt(shard);
+        for (long part : parts) {
+            key.putLong(part);
+        }
+        return key.array();
+    }
+
+    private static byte[] createFinalListKey(long incarnation) {
+        return Bytes.concat(new byte[] {FINAL_LIST}, Longs.toByteArray(incarnation));
+    }
+
+    private static byte[] createSuccessorKey(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.payoutdb.server.gateway;
+
+import dev.payoutdb.core.proto.BatchReport;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.Pull;
+import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.core.proto.StatusQuery;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Tracks one shard's primary, sends it pulls, and decides when the next one is due. */
+final class ShardPuller {
+    /** The least time between two pulls, so that batches are not tiny. */
+    private static final long PULL_INTERVAL_MS = 25;
+
+    private static final long BACKLOG_PULL_INTERVAL_MS = 5;
+    private static final int MAX_OPEN_PULLS = 16;
+    /** The allowance for a pull's round trip and commit, beyond the primary's hold time. */
+    private static final long ANSWER_ALLOWANCE_MS = 300;
+
+    private static final long STATUS_QUERY_INTERVAL_MS = 250;
+
+    private final Environment environment;
+    private final int shard;
+    private final long incarnation;
+    private final long requestIdBase;
+    private final PullTable table = new PullTable();
+    /** The pulls that await a handover, by sequence. */
+    private final NavigableMap<Long, IssuedPull> openPulls = new TreeMap<>();
+
+    private long epoch;
+    private String primary = "";
+    private int pipelineDepth = 1;
+    private boolean backlog;
+    private long nextPullAtMs;
+    private long nextStatusQueryAtMs;
+
+    ShardPuller(Environment environment, int shard, long incarnation) {
+        this.environment = environment;
+        this.shard = shard;
+        this.incarnation = incarnation;
+        this.requestIdBase = environment.createRandomId();
+        this.nextPullAtMs = environment.loop().monotonicMillis();
+        this.nextStatusQueryAtMs = nextPullAtMs;
+    }
+
+    PullTable getTable() {
+        return table;
+    }
+
+    /** Adopts a newer epoch, and abandons every unwritten pull, since all were addressed to an older one. */
+    void observePrimary(long observedEpoch, String observedPrimary) {
+        if (observedEpoch <= epoch || observedPrimary.isEmpty()) {
+            return;
+        }
+        epoch = observedEpoch;
+        primary = observedPrimary;
+        abandonAllUnwritten();
+        pipelineDepth = 1;
+        backlog = false;
+        nextPullAtMs = environment.loop().monotonicMillis();
+    }
+
+    void abandonAllUnwritten() {
+        table.abandonAllUnwritten();
+        openPulls.clear();
+    }
+
+    /** Abandons the open pulls whose send deadline has passed, and looks for the primary if it does not answer. */
+    void checkTimeouts(long nowMs) {
+        long nowNanos = environment.loop().nanoTime();
+        boolean unanswered = primary.isEmpty();
+        while (!openPulls.isEmpty() && openPulls.firstEntry().getValue().isExpired(nowNanos)) {
+            table.abandon(openPulls.pollFirstEntry().getKey());
+            pipelineDepth = 1;
+            backlog = false;
+            unanswered = true;
+        }
+        if (!openPulls.isEmpty()) {
+            long remainingMs = TimeUnit.NANOSECONDS.toMillis(
+                    openPulls.firstEntry().getValue().deadlineNanos() - nowNanos);
+            long ageMs = environment.getSetting(Setting.SEND_DEADLINE_MS) - remainingMs;
+            unanswered |= ageMs > environment.getSetting(Setting.PULL_HOLD_MS) + ANSWER_ALLOWANCE_MS;
+        }
+        if (unanswered) {
+            queryStatus(nowMs);
+        }
+    }
+
+    boolean isPullDue(long nowMs) {
+        return !primary.isEmpty() && nowMs >= nextPullAtMs && openPulls.size() < pipelineDepth;
+    }
+
+    /** Returns whether the shard has recently had more payouts than one pull could take. */
+    boolean isBusy() {
+        return pipelineDepth > 1;
+    }
+
+    void sendPull(int maxPayouts, int prepaidCount, long nowMs) {
+        long deadlineNanos = environment.loop().nanoTime()
+                + TimeUnit.MILLISECONDS.toNanos(environment.getSetting(Setting.SEND_DEADLINE_MS));
+        long sequence = table.issueSequence();
+        PullId id = PullId.newBuilder()
+                .setGatewayIncarnation(incarnation)
+                .setSequence(sequence)
+                .build();
+        openPulls.put(sequence, new IssuedPull(shard, id, epoch, primary, maxPayouts, prepaidCount, deadlineNanos));
+        nextPullAtMs = nowMs + (backlog ? BACKLOG_PULL_INTERVAL_MS : PULL_INTERVAL_MS);
+        Pull.Builder pull = Pull.newBuilder().setEpoch(epoch).setPull(id).setMaxPayouts(maxPayouts);
+        send(
+                primary,
+                Envelope.newBuilder().setRequestId(requestIdBase + sequence).setPull(pull));
+    }
+
+    /** Ends the open pull that {@code handover} answers, if there is one, and adapts the pipeline depth. */
+    Optional<IssuedPull> closePull(String peer, Handover handover) {
+        IssuedPull pull = openPulls.get(handover.getPull().getSequence());
+        if (pull == null || !pull.primary().equals(peer)) {
+            return Optional.empty();
+        }
+        openPulls.remove(pull.getSequence());
+        backlog = handover.getBacklog();
+        if (backlog) {
+            pipelineDepth = Math.min(MAX_OPEN_PULLS, pipelineDepth * 2);
+        } else if (handover.getBodiesCount() * 2 <= pull.maxPayouts()) {
+            pipelineDepth = Math.max(1, pipelineDepth - 1);
+        }
+        return Optional.of(pull);
+    }
+
+    /** Abandons the pull, if any, that a node answered with its status because it is not that epoch's primary. */
+    void handleRefusal(long requestId) {
+        IssuedPull pull = openPulls.remove(requestId - requestIdBase);
+        if (pull != null) {
+            table.abandon(pull.getSequence());
+            queryStatus(environment.loop().monotonicMillis());
+        }
+    }
+
+    /** Abandons the pull unless its write has begun, and returns its state. */
+    PullStatus.State attest(long sequence) {
+        openPulls.remove(sequence);
+        return table.attest(sequence);
+    }
+
+    /** Reports to the newest known primary. If the report is lost, the primary asks. */
+    void sendReport(PullStatus status) {
+        if (!primary.isEmpty()) {
+            send(
+                    primary,
+                    Envelope.newBuilder()
+                            .setBatchReport(BatchReport.newBuilder().addStatuses(status)));
+        }
+    }
+
+    private void queryStatus(long nowMs) {
+        if (nowMs < nextStatusQueryAtMs) {
+            return;
+        }
+        nextStatusQueryAtMs = nowMs + STATUS_QUERY_INTERVAL_MS;
+        for (ProcessSpec node : environment.getTopology().getNodes(shard)) {
+            // Sequences start at 1, so the reply cannot be taken for the refusal of a pull.
+            send(
+                    node.name(),
+                    Envelope.newBuilder().setRequestId(requestIdBase).setStatusQuery(StatusQuery.getDefaultInstance()));
+        }
+    }
+
+    private void send(String peer, Envelope.Builder envelope) {
+        environment.network().send(peer, envelope.setShard(shard).build());
+    }
+}

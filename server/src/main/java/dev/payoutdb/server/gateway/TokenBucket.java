@@ -1,0 +1,29 @@
+package dev.payoutdb.server.gateway;
+
+/** A token bucket whose balance may be overdrawn. */
+final class TokenBucket {
+    private double tokensPerSecond = 1;
+    private double balance = Double.POSITIVE_INFINITY;
+    private long refilledAtMs;
+
+    /** Creates a bucket that the first {@link #refill} fills. */
+    TokenBucket(long nowMs) {
+        refilledAtMs = nowMs;
+    }
+
+    void refill(long nowMs, double tokensPerSecond, double capacity) {
+        this.tokensPerSecond = tokensPerSecond;
+        balance = Math.min(capacity, balance + tokensPerSecond * (nowMs - refilledAtMs) / 1000);
+        refilledAtMs = nowMs;
+    }
+
+    /** Takes {@code tokens}, or returns them if negative. */
+    void take(double tokens) {
+        balance -= tokens;
+    }
+
+    /** Returns how long after the last refill the balance reaches one token. */
+    long getWaitMs() {
+        return balance >= 1 ? 0 : (long) Math.ceil((1 - balance) * 1000 / tokensPerSecond);
+    }
+}

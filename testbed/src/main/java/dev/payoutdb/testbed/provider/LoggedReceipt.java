@@ -1,0 +1,75 @@
+package dev.payoutdb.testbed.provider;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Ints;
+import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.proto.PayoutRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * One arrival.
+ *
+ * @param index the number of earlier receipts in the log
+ */
+record LoggedReceipt(int index, long receivedAtMs, boolean declined, PayoutRequest payout) {
+    private static final String ID_PREFIX = "rcpt_";
+    private static final int ESTIMATED_JSON_BYTES = 400;
+
+    String getId() {
+        return ID_PREFIX + (index + 1);
+    }
+
+    /** Returns the index that {@code receiptId} stands for, or -1 if it is malformed. */
+    static int parseIndex(String receiptId) {
+        Integer number =
+                receiptId.startsWith(ID_PREFIX) ? Ints.tryParse(receiptId.substring(ID_PREFIX.length())) : null;
+        return number == null || number < 1 ? -1 : number - 1;
+    }
+
+    /** Encodes {@code {"receipts": [...]}}. */
+    static byte[] encodeReceipts(List<LoggedReceipt> receipts) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(receipts.size() * ESTIMATED_JSON_BYTES);
+        try (JsonGenerator generator = PayoutJson.FACTORY.createGenerator(output)) {
+            generator.writeStartObject();
+            writeArray(generator, "receipts", receipts);
+            generator.writeEndObject();
+        }
+        return output.toByteArray();
+    }
+
+    /** Encodes {@code {"data": [...], "next_cursor": ...}}. The cursor is the ID of the page's last receipt. */
+    static byte[] encodePage(List<LoggedReceipt> receipts, boolean hasMore) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(receipts.size() * ESTIMATED_JSON_BYTES);
+        try (JsonGenerator generator = PayoutJson.FACTORY.createGenerator(output)) {
+            generator.writeStartObject();
+            writeArray(generator, "data", receipts);
+            generator.writeStringField(
+                    "next_cursor", hasMore ? receipts.getLast().getId() : null);
+            generator.writeEndObject();
+        }
+        return output.toByteArray();
+    }
+
+    private static void writeArray(JsonGenerator generator, String name, List<LoggedReceipt> receipts)
+            throws IOException {
+        generator.writeArrayFieldStart(name);
+        long formattedMs = -1;
+        String formattedTime = "";
+        for (LoggedReceipt receipt : receipts) {
+            if (receipt.receivedAtMs != formattedMs) {
+                formattedMs = receipt.receivedAtMs;
+                formattedTime = Instant.ofEpochMilli(formattedMs).toString();
+            }
+            generator.writeStartObject();
+            PayoutJson.writeRequestFields(generator, receipt.payout);
+            generator.writeStringField("receipt_id", receipt.getId());
+            generator.writeStringField("result", receipt.declined ? "declined" : "paid");
+            generator.writeStringField("received_at", formattedTime);
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
+    }
+}

@@ -1,0 +1,297 @@
+package dev.payoutdb.testbed.provider;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.payoutdb.core.proto.PayoutRequest;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simulated provider's HTTP endpoints and their faults. Requests are handled on one Vert.x event loop. */
+final class ProviderApi {
+    private static final Logger LOG = LoggerFactory.getLogger(ProviderApi.class);
+    private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_LIST_SIZE = 10_000;
+    private static final long MAX_BODY_BYTES = 64 << 20;
+    private static final double RATE_BURST_SECONDS = 0.1;
+
+    /** A refusal that is answered with a problem document. */
+    private static final class Refusal extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final int status;
+        private final String code;
+
+        Refusal(int status, String code, String detail) {
+            super(detail, null, false, false);
+            this.status = status;
+            this.code = code;
+        }
+    }
+
+    /** Makes the provider close the connection without a reply. */
+    private static final class ConnectionLoss extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final Vertx vertx;
+    private final ReceiptLog log;
+    private final SettingsFile settingsFile;
+    private final byte[] expectedAuthorization;
+    private double permitBalance = Double.POSITIVE_INFINITY;
+    private long permitsRefilledAtNanos = System.nanoTime();
+    private int heldRequestCount;
+
+    ProviderApi(Vertx vertx, ReceiptLog log, SettingsFile settingsFile, String token) {
+        this.vertx = vertx;
+        this.log = log;
+        this.settingsFile = settingsFile;
+        this.expectedAuthorization = ("Bearer " + token).getBytes(StandardCharsets.UTF_8);
+    }
+
+    void handleRequest(HttpServerRequest request) {
+        ProviderSettings settings = settingsFile.getSettings();
+        HttpServerResponse response = request.response()
+                .putHeader("Max-Payouts-Per-Request", Integer.toString(settings.maxPayoutsPerRequest()))
+                .putHeader("Max-Requests-Per-Second", Integer.toString(settings.maxRequestsPerSecond()));
+        Future<byte[]> reply;
+        try {
+            reply = routeRequest(request, settings);
+        } catch (Refusal | IllegalArgumentException e) {
+            reply = Future.failedFuture(e);
+        }
+        Future<?> _ = reply.transform(result -> {
+            if (result.failed()) {
+                return sendFailure(request, result.cause());
+            }
+            return response.putHeader("Content-Type", "application/json").end(Buffer.buffer(result.result()));
+        });
+    }
+
+    private Future<byte[]> routeRequest(HttpServerRequest request, ProviderSettings settings) {
+        String route = request.method() + " " + request.path();
+        if (route.equals("GET /health")) {
+            return createReply("{}");
+        }
+        String authorization = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
+        if (!MessageDigest.isEqual(expectedAuthorization, authorization.getBytes(StandardCharsets.UTF_8))) {
+            throw new Refusal(401, "unauthorized", "The Authorization header must hold the provider's bearer token");
+        }
+        return switch (route) {
+            case "POST /v1/submissions" -> handleSubmission(request, settings);
+            case "POST /v1/receipts/lookup" -> handleLookup(request, settings);
+            case "GET /v1/receipts" -> handleList(request, settings);
+            case "GET /v1/limits" -> createReply("{}");
+            case "GET /v1/settings" -> createReply(settings.toJson());
+            case "PUT /v1/settings" ->
+                readBody(request)
+                        .compose(body -> runBlocking(
+                                () -> settingsFile.updateSettings(new String(body, StandardCharsets.UTF_8))))
+                        .compose(updated -> createReply(updated.toJson()));
+            case "GET /v1/stats" ->
+                createReply(JsonNodeFactory.instance
+                        .objectNode()
+                        .put("receipt_count", log.getReceiptCount())
+                        .put("duplicate_count", log.getDuplicateCount())
+                        .put("held_request_count", heldRequestCount)
+                        .toString());
+            default -> throw new Refusal(404, "not_found", "The provider has no endpoint " + route);
+        };
+    }
+
+    /** Once the body is read, the submission proceeds whether or not the caller is still connected. */
+    private Future<byte[]> handleSubmission(HttpServerRequest request, ProviderSettings settings) {
+        Integer announcedCount = Ints.tryParse(Objects.requireNonNullElse(request.getHeader("Payout-Count"), ""));
+        if (announcedCount != null && announcedCount > settings.maxPayoutsPerRequest()) {
+            throw new Refusal(429, "too_many_payouts", describeExcess(announcedCount, settings));
+        }
+        takePermit(settings);
+        int inboundMs = settings.latencyMs() / 2;
+        return readBody(request)
+                .compose(body -> withMinimumDelay(inboundMs, runBlocking(() -> parseArrivals(body, settings))))
+                .compose(arrivals -> {
+                    if (drawEvent(settings.lostRequestProbability())) {
+                        throw new ConnectionLoss();
+                    }
+                    return drawEvent(settings.holdProbability())
+                            ? appendAfterHold(arrivals, settings.holdMs())
+                            : append(arrivals);
+                })
+                .compose(receipts -> withMinimumDelay(
+                        settings.latencyMs() - inboundMs, runBlocking(() -> LoggedReceipt.encodeReceipts(receipts))))
+                .map(reply -> {
+                    if (drawEvent(settings.lostReplyProbability())) {
+                        throw new ConnectionLoss();
+                    }
+                    if (drawEvent(settings.errorAfterAcceptanceProbability())) {
+                        throw new Refusal(500, "internal_error", "Simulated failure");
+                    }
+                    return reply;
+                });
+    }
+
+    private static List<ReceiptLog.Arrival> parseArrivals(byte[] body, ProviderSettings settings) {
+        List<PayoutRequest> payouts = ProviderRequests.parseSubmission(body);
+        if (payouts.size() > settings.maxPayoutsPerRequest()) {
+            throw new Refusal(413, "too_many_payouts", describeExcess(payouts.size(), settings));
+        }
+        return payouts.stream()
+                .map(payout -> new ReceiptLog.Arrival(payout, drawEvent(settings.declineProbability())))
+                .toList();
+    }
+
+    private Future<List<LoggedReceipt>> appendAfterHold(List<ReceiptLog.Arrival> arrivals, int holdMs) {
+        heldRequestCount++;
+        return withMinimumDelay(holdMs, Future.succeededFuture(arrivals))
+                .compose(this::append)
+                .andThen(_ -> heldRequestCount--);
+    }
+
+    private Future<List<LoggedReceipt>> append(List<ReceiptLog.Arrival> arrivals) {
+        return Future.fromCompletionStage(log.append(arrivals), vertx.getOrCreateContext());
+    }
+
+    private Future<byte[]> handleLookup(HttpServerRequest request, ProviderSettings settings) {
+        takePermit(settings);
+        return withMinimumDelay(
+                settings.latencyMs(), readBody(request).compose(body -> runBlocking(() -> lookUp(body, settings))));
+    }
+
+    private byte[] lookUp(byte[] body, ProviderSettings settings) throws IOException {
+        List<String> keys = ProviderRequests.parseLookup(body);
+        checkArgument(keys.size() <= MAX_LIST_SIZE, "A lookup takes %s keys, and got %s", MAX_LIST_SIZE, keys.size());
+        List<LoggedReceipt> receipts = new ArrayList<>();
+        for (String key : new LinkedHashSet<>(keys)) {
+            receipts.addAll(log.findReceipts(key));
+        }
+        return LoggedReceipt.encodeReceipts(selectVisible(receipts, settings));
+    }
+
+    private Future<byte[]> handleList(HttpServerRequest request, ProviderSettings settings) {
+        takePermit(settings);
+        Integer limit = Ints.tryParse(request.getParam("limit", Integer.toString(DEFAULT_PAGE_SIZE)));
+        if (limit == null || limit < 1 || limit > MAX_LIST_SIZE) {
+            throw new IllegalArgumentException("limit must be an integer from 1 to " + MAX_LIST_SIZE);
+        }
+        int pageSize = Math.min(limit, settings.maxPageSize());
+        int firstIndex = Math.max(parseStartIndex(request, "cursor"), parseStartIndex(request, "after"));
+        return withMinimumDelay(settings.latencyMs(), runBlocking(() -> {
+            List<LoggedReceipt> receipts = selectVisible(log.readRange(firstIndex, pageSize + 1), settings);
+            return LoggedReceipt.encodePage(
+                    receipts.subList(0, Math.min(pageSize, receipts.size())), receipts.size() > pageSize);
+        }));
+    }
+
+    private int parseStartIndex(HttpServerRequest request, String parameter) {
+        String receiptId = request.getParam(parameter, "");
+        if (receiptId.isEmpty()) {
+            return 0;
+        }
+        int index = LoggedReceipt.parseIndex(receiptId);
+        checkArgument(index >= 0 && index < log.getReceiptCount(), "%s names no receipt: %s", parameter, receiptId);
+        return index + 1;
+    }
+
+    private static List<LoggedReceipt> selectVisible(List<LoggedReceipt> receipts, ProviderSettings settings) {
+        if (settings.visibilityDelayMs() == 0) {
+            return receipts;
+        }
+        long latestVisibleMs = System.currentTimeMillis() - settings.visibilityDelayMs();
+        return receipts.stream()
+                .filter(receipt -> receipt.receivedAtMs() <= latestVisibleMs)
+                .toList();
+    }
+
+    /** Refuses the request, before its body is read, if it exceeds the rate limit. */
+    private void takePermit(ProviderSettings settings) {
+        int rate = settings.maxRequestsPerSecond();
+        if (rate > 0) {
+            long nowNanos = System.nanoTime();
+            permitBalance = Math.min(
+                    1 + rate * RATE_BURST_SECONDS, permitBalance + rate * ((nowNanos - permitsRefilledAtNanos) / 1e9));
+            permitsRefilledAtNanos = nowNanos;
+            if (permitBalance < 1) {
+                throw new Refusal(429, "rate_limited", "The provider takes %d requests a second".formatted(rate));
+            }
+            permitBalance--;
+        }
+        if (drawEvent(settings.throttleProbability())) {
+            throw new Refusal(429, "rate_limited", "Simulated throttling");
+        }
+    }
+
+    private static Future<byte[]> readBody(HttpServerRequest request) {
+        Long length = Longs.tryParse(Objects.requireNonNullElse(request.getHeader("Content-Length"), ""));
+        if (length != null && length > MAX_BODY_BYTES) {
+            throw new Refusal(413, "body_too_large", "The limit is %d bytes".formatted(MAX_BODY_BYTES));
+        }
+        return request.body().transform(result -> {
+            return result.succeeded()
+                    ? Future.succeededFuture(result.result().getBytes())
+                    : Future.failedFuture(new ConnectionLoss());
+        });
+    }
+
+    private static Future<Void> sendFailure(HttpServerRequest request, Throwable error) {
+        if (error instanceof ConnectionLoss) {
+            return request.connection().shutdown(0, TimeUnit.MILLISECONDS);
+        }
+        Refusal refusal = switch (error) {
+            case Refusal explicit -> explicit;
+            case IllegalArgumentException invalid ->
+                new Refusal(400, "invalid_request", String.valueOf(invalid.getMessage()));
+            default -> {
+                LOG.error("Request {} {} failed", request.method(), request.path(), error);
+                yield new Refusal(500, "internal_error", error.toString());
+            }
+        };
+        HttpServerResponse response = request.response().setStatusCode(refusal.status);
+        ObjectNode problem = JsonNodeFactory.instance
+                .objectNode()
+                .put("title", response.getStatusMessage())
+                .put("status", refusal.status)
+                .put("code", refusal.code)
+                .put("detail", refusal.getMessage());
+        return response.putHeader("Content-Type", "application/problem+json").end(problem.toString());
+    }
+
+    /** Overlaps the simulated latency with {@code work}. */
+    private <T> Future<T> withMinimumDelay(int delayMs, Future<T> work) {
+        return delayMs == 0 ? work : vertx.timer(delayMs).compose(_ -> work);
+    }
+
+    private <T> Future<T> runBlocking(Callable<T> work) {
+        return vertx.executeBlocking(work, false);
+    }
+
+    private static Future<byte[]> createReply(String json) {
+        return Future.succeededFuture(json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String describeExcess(int payoutCount, ProviderSettings settings) {
+        return "A request takes %d payouts, and this one has %d"
+                .formatted(settings.maxPayoutsPerRequest(), payoutCount);
+    }
+
+    private static boolean drawEvent(double probability) {
+        return probability > 0 && ThreadLocalRandom.current().nextDouble() < probability;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.payoutdb.testbed.provider;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+
+/** The simulated bank. It logs every arrival, never deduplicates, and knows no epochs. */
+public final class ProviderServer implements AutoCloseable {
+    private static final int WORKER_THREAD_COUNT = 8;
+
+    private final Vertx vertx;
+    private final ReceiptLog log;
+    private final SettingsFile settingsFile;
+    private final int port;
+
+    private ProviderServer(Vertx vertx, ReceiptLog log, SettingsFile settingsFile, int port) {
+        this.vertx = vertx;
+        this.log = log;
+        this.settingsFile = settingsFile;
+        this.port = port;
+    }
+
+    /**
+     * Recovers the receipt log in {@code dataDirectory}, and returns once the server listens.
+     *
+     * @param port the TCP port, or 0 for a free one
+     */
+    public static ProviderServer start(Path dataDirectory, String host, int port, String token) throws IOException {
+        return start(dataDirectory, host, port, token, "{}");
+    }
+
+    /** Also applies {@code settingChanges}, a JSON object, before the first request. */
+    public static ProviderServer start(Path dataDirectory, String host, int port, String token, String settingChanges)
+            throws IOException {
+        checkArgument(!token.isBlank(), "The provider's token must not be empty");
+        Files.createDirectories(dataDirectory);
+        SettingsFile settingsFile = new SettingsFile(dataDirectory);
+        ReceiptLog log = ReceiptLog.open(dataDirectory);
+        Vertx vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setWorkerPoolSize(WORKER_THREAD_COUNT)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        try {
+            settingsFile.updateSettings(settingChanges);
+            HttpServer server = waitFor(vertx.createHttpServer(new HttpServerOptions()
+                            .setHttp2ClearTextEnabled(false)
+                            .setHandle100ContinueAutomatically(true))
+                    .requestHandler(new ProviderApi(vertx, log, settingsFile, token)::handleRequest)
+                    .listen(port, host));
+            return new ProviderServer(vertx, log, settingsFile, server.actualPort());
+        } catch (RuntimeException e) {
+            waitFor(vertx.close());
+            log.close();
+            if (e instanceof CompletionException) {
+                throw new IOException("Cannot listen on %s:%d".formatted(host, port), e.getCause());
+            }
+            throw e;
+        }
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    /** Replaces the settings that the JSON object {@code changes} names. */
+    public void updateSettings(String changes) {
+        settingsFile.updateSettings(changes);
+    }
+
+    public int getReceiptCount() {
+        return log.getReceiptCount();
+    }
+
+    /** Returns the number of arrivals of a key that had arrived before. */
+    public long getDuplicateCount() {
+        return log.getDuplicateCount();
+    }
+
+    @Override
+    public void close() {
+        waitFor(vertx.close());
+        try {
+            log.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot close the receipt log", e);
+        }
+    }
+
+    private static <T> T waitFor(Future<T> future) {
+        return future.toCompletionStage().toCompletableFuture().join();
+    }
+}

@@ -1,0 +1,260 @@
+package dev.payoutdb.testbed.provider;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.payoutdb.core.proto.PayoutRequest;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.zip.CRC32C;
+
+/**
+ * The provider's append-only file of receipts. One thread writes and fsyncs all queued submissions together, and readers
+ * on any thread see only fsynced receipts. It counts duplicates, and never refuses one.
+ *
+ * <p>A record is the payload's length and CRC32C, then the payload: the time, the result and the serialized request.
+ */
+final class ReceiptLog implements AutoCloseable {
+    static final String FILE_NAME = "receipts.log";
+
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int FIXED_PAYLOAD_BYTES = Long.BYTES + 1;
+    private static final int MAX_PAYLOAD_BYTES = 1 << 14;
+    private static final int RECOVERY_BUFFER_BYTES = 4 << 20;
+
+    record Arrival(PayoutRequest payout, boolean declined) {}
+
+    private record Append(List<Arrival> arrivals, CompletableFuture<List<LoggedReceipt>> result) {}
+
+    private final Path path;
+    private final FileChannel file;
+    private final ReceiptIndex index = new ReceiptIndex();
+    /** An empty element stops the writer. */
+    private final BlockingQueue<Optional<Append>> appends = new LinkedBlockingQueue<>();
+
+    private final Thread writer = new Thread(this::runWriter, "receipt-log");
+    private volatile long duplicateCount;
+    private long lastReceivedAtMs;
+
+    private ReceiptLog(Path path, FileChannel file) {
+        this.path = path;
+        this.file = file;
+    }
+
+    /** Opens or creates the log, and indexes it. It cuts off a torn last record, and fails on other damage. */
+    static ReceiptLog open(Path directory) throws IOException {
+        Path path = directory.resolve(FILE_NAME);
+        ReceiptLog log = new ReceiptLog(
+                path,
+                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        try (FileChannel parent = FileChannel.open(directory)) {
+            if (log.file.tryLock() == null) {
+                throw new IOException("Another provider process uses " + path);
+            }
+            log.recover();
+            parent.force(true);
+        } catch (IOException | RuntimeException e) {
+            log.close();
+            throw e;
+        }
+        log.writer.start();
+        return log;
+    }
+
+    /** Completes after the fsync. */
+    CompletableFuture<List<LoggedReceipt>> append(List<Arrival> arrivals) {
+        Append append = new Append(arrivals, new CompletableFuture<>());
+        appends.add(Optional.of(append));
+        return append.result();
+    }
+
+    int getReceiptCount() {
+        return index.getSize();
+    }
+
+    /** Returns the number of receipts whose key an earlier receipt has. */
+    long getDuplicateCount() {
+        return duplicateCount;
+    }
+
+    /** Returns up to {@code limit} receipts from {@code firstIndex} on. */
+    List<LoggedReceipt> readRange(int firstIndex, int limit) throws IOException {
+        int endIndex = (int) Math.min(index.getSize(), (long) firstIndex + limit);
+        long startOffset = index.getOffset(firstIndex);
+        ByteBuffer buffer = readBytes(startOffset, Math.toIntExact(index.getOffset(endIndex) - startOffset));
+        List<LoggedReceipt> receipts = new ArrayList<>(endIndex - firstIndex);
+        for (int receiptIndex = firstIndex; receiptIndex < endIndex; receiptIndex++) {
+            receipts.add(decodeRecord(buffer, receiptIndex));
+        }
+        return receipts;
+    }
+
+    List<LoggedReceipt> findReceipts(String key) throws IOException {
+        List<LoggedReceipt> receipts = new ArrayList<>();
+        for (int candidate : index.findCandidates(key)) {
+            LoggedReceipt receipt = readRange(candidate, 1).getFirst();
+            if (receipt.payout().getIdempotencyKey().equals(key)) {
+                receipts.add(receipt);
+            }
+        }
+        return receipts;
+    }
+
+    /** Writes what is queued, and closes the file. */
+    @Override
+    public void close() throws IOException {
+        appends.add(Optional.empty());
+        Uninterruptibles.joinUninterruptibly(writer);
+        index.close();
+        file.close();
+    }
+
+    private void runWriter() {
+        IOException failure = null;
+        boolean stopping = false;
+        while (!stopping) {
+            List<Optional<Append>> queued = new ArrayList<>();
+            queued.add(Uninterruptibles.takeUninterruptibly(appends));
+            appends.drainTo(queued);
+            stopping = queued.contains(Optional.<Append>empty());
+            List<Append> group = queued.stream().flatMap(Optional::stream).toList();
+            try {
+                if (failure == null) {
+                    commitGroup(group);
+                    continue;
+                }
+            } catch (IOException e) {
+                // After a failed write or fsync the file's contents are unknown, so nothing more is accepted.
+                failure = e;
+            }
+            for (Append append : group) {
+                append.result().completeExceptionally(failure);
+            }
+        }
+    }
+
+    private void commitGroup(List<Append> group) throws IOException {
+        // Times never decrease, so the receipts that a visibility delay hides are a suffix of the log.
+        lastReceivedAtMs = Math.max(lastReceivedAtMs, System.currentTimeMillis());
+        long endOffset = index.getOffset(index.getSize());
+        file.position(endOffset);
+        for (Append append : group) {
+            ByteBuffer records = encodeRecords(append.arrivals());
+            while (records.hasRemaining()) {
+                file.write(records);
+            }
+        }
+        file.force(false);
+        for (Append append : group) {
+            List<LoggedReceipt> receipts = new ArrayList<>(append.arrivals().size());
+            for (Arrival arrival : append.arrivals()) {
+                receipts.add(
+                        new LoggedReceipt(index.getSize(), lastReceivedAtMs, arrival.declined(), arrival.payout()));
+                endOffset += getRecordBytes(arrival);
+                addToIndex(arrival.payout().getIdempotencyKey(), endOffset);
+            }
+            append.result().complete(receipts);
+        }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes at a time.
+    private void addToIndex(String key, long endOffset) throws IOException {
+        if (!findReceipts(key).isEmpty()) {
+            duplicateCount++;
+        }
+        index.add(key, endOffset);
+    }
+
+    private void recover() throws IOException {
+        long fileSize = file.size();
+        long offset = 0;
+        while (true) {
+            ByteBuffer buffer = readBytes(offset, (int) Math.min(RECOVERY_BUFFER_BYTES, fileSize - offset));
+            while (hasWholeRecord(buffer)) {
+                LoggedReceipt receipt = decodeRecord(buffer, index.getSize());
+                lastReceivedAtMs = receipt.receivedAtMs();
+                addToIndex(receipt.payout().getIdempotencyKey(), offset + buffer.position());
+            }
+            if (buffer.position() == 0) {
+                break;
+            }
+            offset += buffer.position();
+        }
+        file.truncate(offset);
+        file.force(true);
+    }
+
+    private boolean hasWholeRecord(ByteBuffer buffer) throws IOException {
+        if (buffer.remaining() < HEADER_BYTES) {
+            return false;
+        }
+        int payloadBytes = buffer.getInt(buffer.position());
+        if (payloadBytes < FIXED_PAYLOAD_BYTES || payloadBytes > MAX_PAYLOAD_BYTES) {
+            throw createCorruptionError(index.getSize());
+        }
+        return buffer.remaining() >= HEADER_BYTES + payloadBytes;
+    }
+
+    private ByteBuffer encodeRecords(List<Arrival> arrivals) {
+        ByteBuffer records = ByteBuffer.allocate(
+                arrivals.stream().mapToInt(ReceiptLog::getRecordBytes).sum());
+        for (Arrival arrival : arrivals) {
+            int start = records.position();
+            int payloadBytes = getRecordBytes(arrival) - HEADER_BYTES;
+            records.putInt(payloadBytes).putInt(0);
+            records.putLong(lastReceivedAtMs).put((byte) (arrival.declined() ? 1 : 0));
+            records.put(arrival.payout().toByteArray());
+            records.putInt(start + Integer.BYTES, computeChecksum(records, start + HEADER_BYTES, payloadBytes));
+        }
+        return records.flip();
+    }
+
+    private LoggedReceipt decodeRecord(ByteBuffer buffer, int receiptIndex) throws IOException {
+        int payloadBytes = buffer.getInt();
+        int checksum = buffer.getInt();
+        if (payloadBytes < FIXED_PAYLOAD_BYTES
+                || payloadBytes > buffer.remaining()
+                || checksum != computeChecksum(buffer, buffer.position(), payloadBytes)) {
+            throw createCorruptionError(receiptIndex);
+        }
+        long receivedAtMs = buffer.getLong();
+        boolean declined = buffer.get() != 0;
+        int bodyBytes = payloadBytes - FIXED_PAYLOAD_BYTES;
+        PayoutRequest payout = PayoutRequest.parser().parseFrom(buffer.array(), buffer.position(), bodyBytes);
+        buffer.position(buffer.position() + bodyBytes);
+        return new LoggedReceipt(receiptIndex, receivedAtMs, declined, payout);
+    }
+
+    private ByteBuffer readBytes(long offset, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        while (buffer.hasRemaining()) {
+            if (file.read(buffer, offset + buffer.position()) < 0) {
+                throw new EOFException("%s ends before offset=%d".formatted(path, offset + length));
+            }
+        }
+        return buffer.flip();
+    }
+
+    private IOException createCorruptionError(int receiptIndex) {
+        return new IOException("%s is corrupt at receipt index=%d, offset=%d"
+                .formatted(path, receiptIndex, index.getOffset(receiptIndex)));
+    }
+
+    private static int getRecordBytes(Arrival arrival) {
+        return HEADER_BYTES + FIXED_PAYLOAD_BYTES + arrival.payout().getSerializedSize();
+    }
+
+    private static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.slice(offset, length));
+        return (int) checksum.getValue();
+    }
+}
