@@ -2,6 +2,7 @@ package dev.payoutdb.cli;
 
 import com.google.common.base.Throwables;
 import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = PayoutdbCommand.VersionProvider.class,
         usageHelpAutoWidth = true,
         subcommands = {
+            ProviderMain.class,
             CommandLine.HelpCommand.class,
         })
 public final class PayoutdbCommand {
