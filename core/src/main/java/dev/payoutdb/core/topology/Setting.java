@@ -36,6 +36,8 @@ public enum Setting {
     READ_TIMEOUT_MS(2_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */
     PRIMARY_READ_SHARE_PERCENT(30),
+    /** 1 lets a lagging follower answer for rows that have not changed since its position. 0 is for measurement. */
+    CHANGE_STREAM_ENABLED(1),
     /** A gateway keeps the receipts of the batches within this many log positions of a shard's newest batch. */
     RECEIPT_RETENTION_POSITIONS(2_000_000),
     /**

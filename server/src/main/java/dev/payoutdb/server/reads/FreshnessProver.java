@@ -2,7 +2,6 @@ package dev.payoutdb.server.reads;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
-import dev.payoutdb.core.proto.FreshnessProbe;
 import dev.payoutdb.core.proto.FreshnessReply;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.runtime.Environment;
@@ -42,6 +41,7 @@ final class FreshnessProver {
     private final int shard;
     private final StateView state;
     private final ReadHost host;
+    private final ChangeStream changes;
     private final Runnable onProgress;
     private final ProvenTime provenTime = new ProvenTime();
     private final long[] probeNanosById = new long[REMEMBERED_PROBE_COUNT];
@@ -55,12 +55,19 @@ final class FreshnessProver {
     /** The calls of confirmEpoch that have not completed. Replaced on a role change, after which some never do. */
     private int[] unconfirmedCount = {0};
 
-    FreshnessProver(Environment environment, int shard, StateView state, ReadHost host, Runnable onProgress) {
+    FreshnessProver(
+            Environment environment,
+            int shard,
+            StateView state,
+            ReadHost host,
+            ChangeStream changes,
+            Runnable onProgress) {
         this.environment = environment;
         this.loop = environment.loop();
         this.shard = shard;
         this.state = state;
         this.host = host;
+        this.changes = changes;
         this.onProgress = onProgress;
         this.firstProbeId = environment.createRandomId();
         this.nextProbeId = firstProbeId;
@@ -140,8 +147,7 @@ final class FreshnessProver {
                     .network()
                     .send(
                             primary.get(),
-                            probe.setFreshnessProbe(FreshnessProbe.getDefaultInstance())
-                                    .build());
+                            probe.setFreshnessProbe(changes.createProbe()).build());
         }
     }
 
@@ -166,7 +172,7 @@ final class FreshnessProver {
             return;
         }
         confirmEpoch(() -> {
-            FreshnessReply.Builder reply = FreshnessReply.newBuilder().setCommitted(state.getApplied());
+            FreshnessReply reply = changes.createReply(probe.getFreshnessProbe());
             environment
                     .network()
                     .send(
@@ -185,6 +191,9 @@ final class FreshnessProver {
         if (newest == null || probeNanos - newest.probeNanos() > 0) {
             pendingProofs.addLast(new PendingProof(probeNanos, reply.getCommitted(), loop.monotonicMillis()));
             thinPendingProofs();
+        }
+        if (reply.hasChanges() && changes.getFilter().addPage(reply.getChanges(), reply.getCommitted(), probeNanos)) {
+            requestProbe(loop.nanoTime());
         }
         completeProofs();
         onProgress.run();

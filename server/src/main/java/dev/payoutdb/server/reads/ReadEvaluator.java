@@ -1,5 +1,6 @@
 package dev.payoutdb.server.reads;
 
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -21,6 +22,8 @@ final class ReadEvaluator {
 
     private enum Verdict {
         SERVE,
+        /** The state is too old, but the rows are proven unchanged. */
+        SERVE_UNCHANGED,
         WAIT,
         REFUSE
     }
@@ -28,11 +31,13 @@ final class ReadEvaluator {
     private final StateView state;
     private final ReadHost host;
     private final FreshnessProver prover;
+    private final ChangeFilter changes;
 
-    ReadEvaluator(StateView state, ReadHost host, FreshnessProver prover) {
+    ReadEvaluator(StateView state, ReadHost host, FreshnessProver prover, ChangeFilter changes) {
         this.state = state;
         this.host = host;
         this.prover = prover;
+        this.changes = changes;
     }
 
     /** Returns the result of {@code read}, or null if it should wait. */
@@ -41,7 +46,7 @@ final class ReadEvaluator {
         return switch (decide(read, tokenCheck, nowNanos)) {
             case WAIT -> null;
             case REFUSE -> createRefusal(read.query, tokenCheck);
-            case SERVE -> serve(read, nowNanos);
+            case SERVE, SERVE_UNCHANGED -> serve(read, nowNanos);
         };
     }
 
@@ -52,10 +57,14 @@ final class ReadEvaluator {
 
     /** Starts what a waiting {@code read} waits for. */
     void requestProgress(PendingRead read) {
-        if (!read.isFreshEnough(prover.getProvenTime())) {
+        boolean reached = checkToken(read.query) instanceof TokenCheck.Reached;
+        boolean unchanged = changes.isUnchanged(read.query);
+        if (!reached && unchanged && !isTokenCovered(read.query)) {
+            prover.requestProbe(read.arrivalNanos);
+        } else if (!read.isFreshEnough(prover.getProvenTime())) {
             prover.requestProbe(read.getRequiredNanos());
         }
-        if (!host.isPrimary() && (prover.isAwaitingLog() || checkToken(read.query) instanceof TokenCheck.NotReached)) {
+        if (!host.isPrimary() && (!reached || (!unchanged && prover.isAwaitingLog()))) {
             host.expediteReplication();
         }
     }
@@ -83,8 +92,24 @@ final class ReadEvaluator {
         if (reached && read.isFreshEnough(prover.getProvenTime())) {
             return Verdict.SERVE;
         }
+        boolean unchanged = changes.isUnchanged(read.query);
+        if (unchanged
+                && (reached || isTokenCovered(read.query))
+                && (read.isFreshEnough(changes.getCoveredTime()) || read.isFreshEnough(prover.getProvenTime()))) {
+            return Verdict.SERVE_UNCHANGED;
+        }
+        boolean mayImprove = !prover.isLagging() || (unchanged && changes.isLive(nowNanos) && !prover.isSilent());
         boolean hasTimeLeft = read.getAgeMs(nowNanos) < (host.isPrimary() ? PRIMARY_WAIT_MS : FOLLOWER_WAIT_MS);
-        return hasTimeLeft && !prover.isLagging() ? Verdict.WAIT : Verdict.REFUSE;
+        return hasTimeLeft && mayImprove ? Verdict.WAIT : Verdict.REFUSE;
+    }
+
+    private boolean isTokenCovered(ReadQuery query) {
+        for (LogPoint point : query.getTokenList()) {
+            if (!changes.covers(point) && !(state.checkToken(point) instanceof TokenCheck.Reached)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isAvailable(ReadQuery query) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.reads;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadReply;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.state.StateListener;
@@ -13,17 +14,19 @@ import java.util.concurrent.TimeUnit;
 public final class ReadService implements StateListener {
     private final EventLoop loop;
     private final StateView state;
+    private final ChangeStream changes;
     private final FreshnessProver prover;
     private final ReadScheduler scheduler;
 
     public ReadService(Environment environment, int shard, StateView state, ReadHost host) {
         this.loop = environment.loop();
         this.state = state;
-        this.prover = new FreshnessProver(environment, shard, state, host, this::wakeReads);
+        this.changes = new ChangeStream(environment, state, host);
+        this.prover = new FreshnessProver(environment, shard, state, host, changes, this::wakeReads);
         this.scheduler = new ReadScheduler(
                 environment,
                 host,
-                new ReadEvaluator(state, host, prover),
+                new ReadEvaluator(state, host, prover, changes.getFilter()),
                 new ReplyBuffer(environment.network(), shard, this::writeRoutingHints));
     }
 
@@ -46,6 +49,7 @@ public final class ReadService implements StateListener {
 
     /** Must be called when {@link ReadHost#isPrimary} or {@link ReadHost#findPrimary} has changed. */
     public void onRoleChanged() {
+        changes.synchronize();
         prover.onRoleChanged();
         wakeReads();
     }
@@ -56,13 +60,25 @@ public final class ReadService implements StateListener {
     }
 
     @Override
+    public void onClaimAdded(String idempotencyKey, long position) {
+        changes.recordClaim(idempotencyKey, position);
+    }
+
+    @Override
+    public void onPayoutChanged(StoredPayout payout, long position) {
+        changes.recordPayout(payout, position);
+    }
+
+    @Override
     public void onApplied() {
+        changes.synchronize();
         prover.completeProofs();
         wakeReads();
     }
 
     @Override
     public void onReload() {
+        changes.clear();
         prover.discardProofs();
         wakeReads();
     }
@@ -72,7 +88,9 @@ public final class ReadService implements StateListener {
     }
 
     private void writeRoutingHints(ReadReply.Builder reply) {
-        reply.setApplied(state.getApplied()).setLagging(prover.isLagging());
+        reply.setApplied(state.getApplied())
+                .setLagging(prover.isLagging())
+                .setFollowsChanges(!prover.isSilent() && changes.getFilter().isLive(loop.nanoTime()));
         getStalenessMs().ifPresent(reply::setStalenessMs);
     }
 }

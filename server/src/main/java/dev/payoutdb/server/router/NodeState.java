@@ -36,6 +36,7 @@ final class NodeState {
     private LogPoint applied = LogPoint.getDefaultInstance();
     private OptionalLong freshAtMs = OptionalLong.empty();
     private boolean lagging;
+    private boolean followsChanges = true;
     private OptionalLong hintAtMs = OptionalLong.empty();
 
     NodeState(ProcessSpec process, boolean sameSite) {
@@ -75,6 +76,8 @@ final class NodeState {
             freshAtMs = newStatus.hasStalenessMs()
                     ? OptionalLong.of(nowMs - newStatus.getStalenessMs())
                     : OptionalLong.empty();
+            // A status does not tell, so the next read finds out.
+            followsChanges = true;
             lagging = !newStatus.hasStalenessMs() || newStatus.getStalenessMs() > LAGGING_STALENESS_MS;
         }
     }
@@ -84,6 +87,7 @@ final class NodeState {
         applied = reply.getApplied();
         freshAtMs = reply.hasStalenessMs() ? OptionalLong.of(nowMs - reply.getStalenessMs()) : OptionalLong.empty();
         lagging = reply.getLagging();
+        followsChanges = reply.getFollowsChanges();
     }
 
     private boolean hasRecentHints(long nowMs) {
@@ -111,6 +115,10 @@ final class NodeState {
 
     boolean isLagging() {
         return lagging;
+    }
+
+    boolean followsChanges() {
+        return followsChanges;
     }
 
     boolean hasApplied(LogPoint point) {

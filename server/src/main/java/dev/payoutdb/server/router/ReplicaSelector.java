@@ -60,6 +60,10 @@ final class ReplicaSelector {
             // A lagging follower may answer, but a current one that is as near gives a more useful answer.
             return node.isLagging() ? 2 * JITTER_MS : 0;
         }
-        return node.isLagging() || read.waitTimedOut ? Double.POSITIVE_INFINITY : WAIT_COST_MS;
+        if (!node.isLagging()) {
+            return read.waitTimedOut ? Double.POSITIVE_INFINITY : WAIT_COST_MS;
+        }
+        // A row that one follower found changed is probably changed for every lagging follower.
+        return node.followsChanges() && !read.wasBehind ? WAIT_COST_MS + 2 * JITTER_MS : Double.POSITIVE_INFINITY;
     }
 }
