@@ -1,0 +1,231 @@
+package dev.payoutdb.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.LogChunk;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class JournalLogStoreTest {
+    private final Random random = new Random(1);
+    private final ManualLoop loop = new ManualLoop(random);
+    private final CrashingDisk disk = new CrashingDisk();
+
+    @Test
+    void groupsConcurrentSyncsIntoOneWriteAndOneFsync() {
+        LogStore store = JournalLogStore.open(disk, loop, 1 << 20);
+        appendChunk(store.getLog(0), 10);
+        syncStore(store);
+        disk.writeCount = 0;
+        disk.syncCount = 0;
+        List<Integer> completed = new ArrayList<>();
+        for (int shard : List.of(0, 1, 2)) {
+            appendChunk(store.getLog(shard), 10);
+            store.sync(() -> completed.add(shard));
+        }
+        loop.runUntilIdle();
+        store.sync(() -> completed.add(3));
+        assertThat(completed).containsExactly(0, 1, 2);
+        loop.runUntilIdle();
+        assertThat(completed).containsExactly(0, 1, 2, 3);
+        assertThat(disk.writeCount).isEqualTo(1);
+        assertThat(disk.syncCount).isEqualTo(1);
+    }
+
+    @Test
+    void readsTailFromMemoryAndMergesFileReadsOfInterleavedChunks() {
+        LogStore store = JournalLogStore.open(disk, loop, 64 << 20);
+        for (int i = 1; i <= 40_000; i++) {
+            appendChunk(store.getLog(i % 4), 100);
+            if (i % 1_000 == 0) {
+                syncStore(store);
+            }
+        }
+        assertThat(store.getLog(1).read(9_000, 10_000, Integer.MAX_VALUE)).hasSize(1_000);
+        assertThat(disk.readCount).isZero();
+        assertThat(store.getLog(1).read(0, 10_000, Integer.MAX_VALUE)).hasSize(10_000);
+        assertThat(disk.readCount).isBetween(1, 20);
+    }
+
+    @Test
+    void boundsUnsyncedBytesWhenLoopNeverRuns() {
+        ShardLog log = JournalLogStore.open(disk, loop, 4 << 20).getLog(0);
+        List<LogChunk> chunks = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            chunks.add(appendChunk(log, 1 << 20));
+        }
+        assertThat(ShardModel.readFrom(log).chunks()).isEqualTo(chunks);
+        disk.losePower(random);
+        assertThat(JournalLogStore.open(disk, loop, 4 << 20).getLog(0).getEnd().getPosition())
+                .isGreaterThanOrEqualTo(16);
+    }
+
+    @Test
+    void idleShardKeepsItsStateWithoutPinningOldSegments() {
+        LogStore store = JournalLogStore.open(disk, loop, 1_000);
+        ShardLog idleLog = store.getLog(7);
+        appendChunk(idleLog, 50);
+        appendChunk(idleLog, 50);
+        idleLog.trimThrough(1);
+        idleLog.markCommitted(2);
+        idleLog.setMetadata(ByteString.copyFromUtf8("promise"));
+        ShardModel expected = ShardModel.readFrom(idleLog);
+        for (int i = 0; i < 1_000; i++) {
+            appendChunk(store.getLog(0), 200);
+            store.getLog(0).trimThrough(i);
+            syncStore(store);
+        }
+        assertThat(store.getSizeBytes()).isLessThan(10_000);
+        assertThat(disk.listFiles()).hasSizeLessThan(8);
+        disk.losePower(random);
+        assertThat(ShardModel.readFrom(JournalLogStore.open(disk, loop, 1_000).getLog(7)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void neverRetriesFailedFsync() {
+        LogStore store = JournalLogStore.open(disk, loop, 1 << 20);
+        appendChunk(store.getLog(0), 10);
+        syncStore(store);
+        appendChunk(store.getLog(0), 10);
+        List<String> completed = new ArrayList<>();
+        store.sync(() -> completed.add("durable"));
+        disk.failAfter(1);
+        disk.syncCount = 0;
+        assertThatThrownBy(loop::runUntilIdle).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(store::close).hasMessageContaining("unusable");
+        loop.runUntilIdle();
+        assertThat(completed).isEmpty();
+        assertThat(disk.syncCount).isZero();
+    }
+
+    @Test
+    void flippedBitIsReportedUnlessItIsInLastWriteOrUnusedBytes() {
+        ShardLog log = writeSegments();
+        ShardModel expected = ShardModel.readFrom(log);
+        ShardModel withoutLastWrite =
+                expected.withChunks(expected.base(), expected.chunks().subList(0, 9));
+        int lastWriteBytes =
+                Entry.HEADER_BYTES + Entry.computeSize(expected.chunks().getLast());
+        int cutCount = 0;
+        for (String name : disk.listFiles()) {
+            for (int offset = 0; offset < disk.getContent(name).length; offset++) {
+                CrashingDisk copy = disk.copyDisk();
+                copy.getContent(name)[offset] ^= (byte) (1 << random.nextInt(8));
+                try {
+                    ShardModel actual = ShardModel.readFrom(
+                            JournalLogStore.open(copy, loop, 300).getLog(0));
+                    assertThat(actual).as("file=%s offset=%d", name, offset).isIn(expected, withoutLastWrite);
+                    cutCount += actual.equals(expected) ? 0 : 1;
+                } catch (CorruptLogException e) {
+                    assertThat(e).hasMessageContaining(name);
+                }
+            }
+        }
+        assertThat(cutCount).isEqualTo(lastWriteBytes);
+    }
+
+    @Test
+    void readVerifiesChecksum() {
+        ShardLog log = writeSegments();
+        disk.getContent(disk.listFiles().getFirst())[100] ^= 1;
+        assertThatThrownBy(() -> log.read(0, 1, 1)).isInstanceOf(CorruptLogException.class);
+    }
+
+    @Test
+    void reportsAnyMissingSegment() {
+        writeSegments();
+        assertThat(disk.listFiles()).hasSize(3);
+        for (String name : disk.listFiles()) {
+            CrashingDisk copy = disk.copyDisk();
+            copy.deleteFile(name);
+            assertThatThrownBy(() -> JournalLogStore.open(copy, loop, 300))
+                    .isInstanceOf(CorruptLogException.class)
+                    .hasMessageContaining("missing");
+        }
+    }
+
+    @Test
+    void distinguishesNewerFormatFromCorruption() {
+        writeSegments();
+        ByteBuffer content = ByteBuffer.wrap(disk.getContent(disk.listFiles().getLast()));
+        content.putInt(8, 2);
+        CRC32C checksum = new CRC32C();
+        checksum.update(content.array(), 0, 16);
+        content.putInt(16, (int) checksum.getValue());
+        assertThatThrownBy(() -> JournalLogStore.open(disk, loop, 300))
+                .isInstanceOf(UnsupportedFormatException.class)
+                .hasMessageContaining("formatVersion=2");
+    }
+
+    @Test
+    void archiveIsDurableAndOpensAsJournal() {
+        ShardLog log = writeSegments();
+        List<LogChunk> expected = log.read(4, 10, Integer.MAX_VALUE);
+        log.archiveAfter(4);
+        log.archiveAfter(4);
+        log.archiveAfter(10);
+        disk.losePower(random);
+        assertThat(disk.listFiles())
+                .filteredOn(name -> name.startsWith("archive"))
+                .containsExactly("archive-s0-e1-p5-10.1.log", "archive-s0-e1-p5-10.2.log");
+        CrashingDisk other = new CrashingDisk();
+        other.openFile(Segment.formatFileName(1))
+                .write(0, ByteBuffer.wrap(disk.getContent("archive-s0-e1-p5-10.1.log")));
+        assertThat(ShardModel.readFrom(JournalLogStore.open(other, loop, 300).getLog(0))
+                        .chunks())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void rejectsInvalidChangesWithoutWritingThem() {
+        LogStore store = JournalLogStore.open(disk, loop, 1_000);
+        ShardLog log = store.getLog(0);
+        log.append(ShardModel.createChunk(2, 1, 2, 5, random));
+        log.append(ShardModel.createChunk(2, 3, 2, 5, random));
+        log.markCommitted(2);
+        log.trimThrough(2);
+        long sizeBytes = store.getSizeBytes();
+        List<Runnable> invalidCalls = List.of(
+                () -> log.append(ShardModel.createChunk(2, 6, 1, 5, random)),
+                () -> log.append(ShardModel.createChunk(1, 5, 1, 5, random)),
+                () -> log.append(ShardModel.createChunk(2, 5, 0, 5, random)),
+                () -> log.restoreBodies(ShardModel.createChunk(3, 3, 2, 5, random)),
+                () -> log.restoreBodies(ShardModel.createChunk(2, 1, 2, 5, random)),
+                () -> log.truncateAfter(0),
+                () -> log.truncateAfter(3),
+                () -> log.markCommitted(5),
+                () -> log.read(1, 4, 100),
+                () -> log.getEpochAt(5));
+        invalidCalls.forEach(call -> assertThatThrownBy(call::run).isInstanceOf(IllegalArgumentException.class));
+        assertThat(store.getSizeBytes()).isEqualTo(sizeBytes);
+    }
+
+    /** Writes 10 chunks, each with its own fsync, into three segments. */
+    private ShardLog writeSegments() {
+        LogStore store = JournalLogStore.open(disk, loop, 300);
+        for (int i = 0; i < 10; i++) {
+            appendChunk(store.getLog(0), 50);
+            syncStore(store);
+        }
+        return store.getLog(0);
+    }
+
+    private LogChunk appendChunk(ShardLog log, int size) {
+        LogChunk chunk = ShardModel.createChunk(1, log.getEnd().getPosition() + 1, 1, size, random);
+        log.append(chunk);
+        return chunk;
+    }
+
+    private void syncStore(LogStore store) {
+        store.sync(() -> {});
+        loop.runUntilIdle();
+    }
+}
