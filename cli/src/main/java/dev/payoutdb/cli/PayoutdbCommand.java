@@ -1,6 +1,9 @@
 package dev.payoutdb.cli;
 
 import com.google.common.base.Throwables;
+import dev.payoutdb.cli.deployment.FormatCommand;
+import dev.payoutdb.cli.deployment.InitCommand;
+import dev.payoutdb.cli.deployment.ProcessCommand;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
@@ -24,6 +27,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
         usageHelpAutoWidth = true,
         subcommands = {
             ProviderMain.class,
+            InitCommand.class,
+            FormatCommand.class,
+            ProcessCommand.NodeCommand.class,
+            ProcessCommand.WitnessCommand.class,
+            ProcessCommand.GatewayCommand.class,
+            ProcessCommand.RouterCommand.class,
+            ProcessCommand.CoordinatorCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class PayoutdbCommand {

@@ -95,7 +95,7 @@ final class TopologyValidator {
         check(isHttp && url.getHost() != null, "provider.url", "must be an http or https URL with a host");
         check(url.getUserInfo() == null, "provider.url", "must not contain a credential");
         checkRange("provider.max_payouts_per_request", provider.maxPayoutsPerRequest(), 1, 100_000);
-        checkRange("provider.max_requests_per_second", provider.maxRequestsPerSecond(), 1, 1_000_000);
+        checkRange("provider.max_requests_per_second", provider.maxRequestsPerSecond(), 0, 1_000_000);
     }
 
     private void checkProcesses() {
@@ -197,7 +197,16 @@ final class TopologyValidator {
             check(ids.add(member.id()), prefix + "id", "duplicate ID " + member.id());
             checkUnique(prefix + "quorum_address", require(prefix + "quorum_address", member.quorumAddress()));
             checkUnique(prefix + "election_address", require(prefix + "election_address", member.electionAddress()));
-            require(prefix + "client_address", member.clientAddress());
+            check(
+                    member.electionAddress()
+                            .host()
+                            .equals(member.quorumAddress().host()),
+                    prefix + "election_address",
+                    "must have the host of quorum_address=" + member.quorumAddress());
+            check(
+                    require(prefix + "client_address", member.clientAddress()).isLoopback(),
+                    prefix + "client_address",
+                    "must be a loopback address, because only this coordinator connects to it");
         }
     }
 

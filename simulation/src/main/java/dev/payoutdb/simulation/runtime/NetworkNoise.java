@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.runtime;
 
-
 /**
  * The random faults of every link. A delayed packet is overtaken by later ones.
  *

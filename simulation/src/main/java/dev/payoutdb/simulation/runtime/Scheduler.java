@@ -1,9 +1,10 @@
 package dev.payoutdb.simulation.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.payoutdb.core.runtime.Cancellable;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** The simulated clock and the queue of future events. Events of equal time run in the order of scheduling. */
 public final class Scheduler {

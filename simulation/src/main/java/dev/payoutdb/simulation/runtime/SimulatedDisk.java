@@ -1,5 +1,8 @@
 package dev.payoutdb.simulation.runtime;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.runtime.Disk;
 import dev.payoutdb.core.runtime.DiskFile;
 import java.io.IOException;
@@ -11,8 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A directory with a page cache. A crash of the process keeps its unsynced changes, still unsynced. A power cut loses or
@@ -75,7 +76,9 @@ public final class SimulatedDisk implements Disk {
     }
 
     public void cutPower() {
-        unsyncedDirectoryChanges.stream().filter(_ -> random.nextBoolean()).forEach(change -> change.accept(durableFiles));
+        unsyncedDirectoryChanges.stream()
+                .filter(_ -> random.nextBoolean())
+                .forEach(change -> change.accept(durableFiles));
         unsyncedDirectoryChanges.clear();
         visibleFiles.clear();
         visibleFiles.putAll(durableFiles);
@@ -84,8 +87,9 @@ public final class SimulatedDisk implements Disk {
 
     /** Flips one bit of a random file, if any file has contents. */
     public void corruptRandomFile() {
-        List<SimulatedFile> files =
-                visibleFiles.values().stream().filter(file -> file.getSize() > 0).toList();
+        List<SimulatedFile> files = visibleFiles.values().stream()
+                .filter(file -> file.getSize() > 0)
+                .toList();
         if (!files.isEmpty()) {
             random.drawElement(files).flipBit(random);
         }
@@ -138,8 +142,9 @@ public final class SimulatedDisk implements Disk {
         public void read(long offset, ByteBuffer target) {
             checkOpen();
             if (offset + target.remaining() > file.getSize()) {
-                throw new UncheckedIOException(new IOException("Read of %d bytes at offset=%d exceeds size=%d of file=%s"
-                        .formatted(target.remaining(), offset, file.getSize(), name)));
+                throw new UncheckedIOException(
+                        new IOException("Read of %d bytes at offset=%d exceeds size=%d of file=%s"
+                                .formatted(target.remaining(), offset, file.getSize(), name)));
             }
             file.read(Math.toIntExact(offset), target);
         }

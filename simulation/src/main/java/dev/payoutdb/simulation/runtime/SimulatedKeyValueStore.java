@@ -1,5 +1,8 @@
 package dev.payoutdb.simulation.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 /** A store without a write-ahead log: any crash keeps a random prefix of the writes since the last flush. */
 public final class SimulatedKeyValueStore implements KeyValueStore {

@@ -82,7 +82,8 @@ public final class SimulatedNetwork {
         Host source = getHost(packet.source());
         Host destination = getHost(packet.destination());
         long nowNanos = world.scheduler().getNowNanos();
-        long linkNanos = LOCAL_DELAY_NANOS + source.site.getDelayNanos(destination.site) + random.nextLong(JITTER_NANOS);
+        long linkNanos =
+                LOCAL_DELAY_NANOS + source.site.getDelayNanos(destination.site) + random.nextLong(JITTER_NANOS);
         long delayNanos = source.lastArrivalNanos.merge(destination.name, nowNanos + linkNanos, Math::max) - nowNanos;
         if (random.drawChance(noise.duplicateProbability())) {
             scheduleDelivery(delayNanos + drawExtraDelayNanos(), destination, packet);

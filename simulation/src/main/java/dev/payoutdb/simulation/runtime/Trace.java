@@ -54,7 +54,11 @@ public final class Trace {
     public void recordEvent(String eventName, Object... details) {
         countPath(eventName);
         if (isEnabled(Level.EVENTS)) {
-            write(Level.EVENTS, "***", eventName, Arrays.stream(details).map(Trace::describe).toList());
+            write(
+                    Level.EVENTS,
+                    "***",
+                    eventName,
+                    Arrays.stream(details).map(Trace::describe).toList());
         }
     }
 

@@ -1,0 +1,66 @@
+package dev.payoutdb.server.config;
+
+import dev.payoutdb.core.topology.Topology;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The current topology of a running process. Any thread may read it. */
+public final class TopologySource {
+    private volatile Version current;
+
+    private record Version(TopologyFile file, Topology topology, Map<String, Address> dialAddresses) {
+        static Version create(TopologyFile file) {
+            Map<String, Address> addresses = new HashMap<>();
+            file.processes()
+                    .forEach(process ->
+                            process.findDialAddress().ifPresent(address -> addresses.put(process.name(), address)));
+            return new Version(file, file.toTopology(), addresses);
+        }
+    }
+
+    public TopologySource(TopologyFile file) {
+        current = Version.create(file);
+    }
+
+    public TopologyFile getFile() {
+        return current.file();
+    }
+
+    public Topology getTopology() {
+        return current.topology();
+    }
+
+    public Optional<Address> findDialAddress(String processName) {
+        return Optional.ofNullable(current.dialAddresses().get(processName));
+    }
+
+    /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. */
+    public synchronized void update(TopologyFile next) {
+        TopologyFile previous = current.file();
+        checkUnchanged("cluster_id", previous.clusterId(), next.clusterId());
+        checkUnchanged(
+                "the shard count",
+                previous.shardWitnessGroups().size(),
+                next.shardWitnessGroups().size());
+        checkUnchanged("shard_witness_groups", previous.shardWitnessGroups(), next.shardWitnessGroups());
+        for (ProcessConfig process : previous.processes()) {
+            String field = "processes[" + process.name() + "]";
+            ProcessConfig successor = next.findProcess(process.name())
+                    .orElseThrow(() -> new ConfigurationException(
+                            field + " cannot be removed while the cluster runs, because its peers refer to it"));
+            checkUnchanged(field + ".kind", process.kind(), successor.kind());
+            checkUnchanged(field + ".shard", process.shard(), successor.shard());
+            checkUnchanged(field + ".witness_group", process.witnessGroup(), successor.witnessGroup());
+        }
+        current = Version.create(next);
+    }
+
+    private static void checkUnchanged(String field, @Nullable Object previous, @Nullable Object next) {
+        if (!Objects.equals(previous, next)) {
+            throw new ConfigurationException("%s cannot change from %s to %s".formatted(field, previous, next));
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package dev.payoutdb.server.process;
+
+import com.google.common.base.Throwables;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.security.PrivateFiles;
+import dev.payoutdb.storage.disk.FileDisk;
+import dev.payoutdb.storage.log.CorruptLogException;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The locked data directory of one process. {@code identity.properties} ties it to a cluster and a process, and
+ * {@code store/} holds all data, so that one rename sets all of it aside.
+ */
+final class DataDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final String IDENTITY_FILE_NAME = "identity.properties";
+    private static final String CORRUPTION_MARKER_NAME = "CORRUPT";
+    private static final Set<String> IGNORED_NAMES = Set.of("LOCK", "lost+found", IDENTITY_FILE_NAME + ".tmp");
+
+    private final Path path;
+    private final FileDisk lock;
+
+    private DataDirectory(Path path, FileDisk lock) {
+        this.path = path;
+        this.lock = lock;
+    }
+
+    /** Opens the directory of {@code process}. An empty one becomes an empty disk of an existing cluster. */
+    static DataDirectory open(Path path, TopologyFile topology, ProcessConfig process) {
+        return open(path, createIdentity(topology, process), false);
+    }
+
+    /** Like {@link #open}, but refuses a directory that is not empty. */
+    static DataDirectory create(Path path, TopologyFile topology, ProcessConfig process) {
+        return open(path, createIdentity(topology, process), true);
+    }
+
+    private static DataDirectory open(Path path, Map<String, String> identity, boolean mustBeEmpty) {
+        try {
+            // The first check leaves a refused directory untouched. The second holds the lock.
+            checkContent(path, identity, mustBeEmpty);
+            DataDirectory directory = new DataDirectory(path, lockDirectory(path));
+            try {
+                checkContent(path, identity, mustBeEmpty);
+                directory.initialize(identity);
+                return directory;
+            } catch (IOException | RuntimeException e) {
+                directory.close();
+                throw e;
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw new ConfigurationException(
+                    "Cannot open the data directory %s: %s".formatted(path, Throwables.getRootCause(e)), e);
+        }
+    }
+
+    private static FileDisk lockDirectory(Path path) {
+        try {
+            return new FileDisk(path);
+        } catch (IllegalStateException e) {
+            throw new ConfigurationException("The data directory %s is in use by another process".formatted(path), e);
+        }
+    }
+
+    /** Returns the values that the stored data depends on, and that therefore can never change. */
+    private static Map<String, String> createIdentity(TopologyFile topology, ProcessConfig process) {
+        Map<String, String> identity = new LinkedHashMap<>();
+        identity.put("format_version", "1");
+        identity.put("cluster_id", topology.clusterId());
+        identity.put("name", process.name());
+        identity.put("kind", process.kind().name().toLowerCase(Locale.ROOT));
+        identity.put("shard_count", String.valueOf(topology.shardWitnessGroups().size()));
+        identity.put("shard_witness_groups", String.join(",", topology.shardWitnessGroups()));
+        identity.put("shard", Objects.toString(process.shard(), ""));
+        identity.put("witness_group", Objects.toString(process.witnessGroup(), ""));
+        identity.put(
+                "zookeeper_id",
+                process.zookeeper() == null
+                        ? ""
+                        : String.valueOf(process.zookeeper().id()));
+        return identity;
+    }
+
+    private static void checkContent(Path path, Map<String, String> identity, boolean mustBeEmpty) throws IOException {
+        if (isEmpty(path)) {
+            return;
+        }
+        if (mustBeEmpty) {
+            throw new ConfigurationException(
+                    "Cannot format %s, because it is not empty. A cluster is formatted only once.".formatted(path));
+        }
+        if (!Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
+            throw new ConfigurationException("%s is not a payoutdb data directory: it is not empty, and has no %s"
+                    .formatted(path, IDENTITY_FILE_NAME));
+        }
+        Properties stored = new Properties();
+        try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE_NAME))) {
+            stored.load(reader);
+        }
+        identity.forEach((field, expected) -> {
+            if (!expected.equals(stored.getProperty(field))) {
+                throw new ConfigurationException("The data directory %s has %s=%s, but this process has %s=%s"
+                        .formatted(path, field, stored.getProperty(field), field, expected));
+            }
+        });
+    }
+
+    private static boolean isEmpty(Path path) throws IOException {
+        if (!Files.exists(path)) {
+            return true;
+        }
+        try (Stream<Path> entries = Files.list(path)) {
+            return entries.allMatch(
+                    entry -> IGNORED_NAMES.contains(entry.getFileName().toString()));
+        }
+    }
+
+    private void initialize(Map<String, String> identity) throws IOException {
+        PrivateFiles.createDirectory(path);
+        if (!Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
+            StringBuilder text = new StringBuilder();
+            identity.forEach((field, value) ->
+                    text.append(field).append('=').append(value).append('\n'));
+            PrivateFiles.write(path.resolve(IDENTITY_FILE_NAME), text.toString());
+            lock.syncDirectory();
+        }
+        if (Files.exists(getStorePath().resolve(CORRUPTION_MARKER_NAME))) {
+            moveStoreAside();
+        }
+        PrivateFiles.createDirectory(getStorePath());
+        lock.syncDirectory();
+    }
+
+    private Path getStorePath() {
+        return path.resolve("store");
+    }
+
+    Path getLogPath() {
+        return getStorePath().resolve("log");
+    }
+
+    Path getStatePath() {
+        return getStorePath().resolve("state");
+    }
+
+    Path getZooKeeperPath() {
+        return getStorePath().resolve("zookeeper");
+    }
+
+    long getUsableBytes() {
+        return lock.getUsableBytes();
+    }
+
+    /**
+     * Returns the result of {@code opener}. If that finds corrupt data, it must close what it has opened. It is then
+     * called again on an empty store, which the process fills from its peers.
+     */
+    <T> T openStore(Supplier<T> opener) {
+        try {
+            return opener.get();
+        } catch (RuntimeException e) {
+            if (!isCorruption(e)) {
+                throw e;
+            }
+            LOG.error("The data in {} is corrupt", getStorePath(), e);
+        }
+        try {
+            moveStoreAside();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot move the corrupt data in " + getStorePath(), e);
+        }
+        return opener.get();
+    }
+
+    /** If {@code error} shows corrupt data, makes the next start set the store aside, and not fail on it again. */
+    void recordFailure(Throwable error) throws IOException {
+        if (isCorruption(error)) {
+            PrivateFiles.write(getStorePath().resolve(CORRUPTION_MARKER_NAME), error + "\n");
+        }
+    }
+
+    /** Returns how many corrupt stores were set aside and not yet deleted by an operator. */
+    int countCorruptStores() {
+        String[] names = path.toFile().list((_, name) -> name.startsWith("corrupt-"));
+        return names == null ? 0 : names.length;
+    }
+
+    private void moveStoreAside() throws IOException {
+        int number = 1;
+        while (Files.exists(path.resolve("corrupt-" + number))) {
+            number++;
+        }
+        Path target = path.resolve("corrupt-" + number);
+        Files.move(getStorePath(), target, StandardCopyOption.ATOMIC_MOVE);
+        PrivateFiles.createDirectory(getStorePath());
+        lock.syncDirectory();
+        LOG.error("Moved the corrupt data to {}. This process starts empty.", target);
+    }
+
+    /** Other failures, such as a full disk or a newer format, must never discard data. */
+    private static boolean isCorruption(Throwable error) {
+        return Throwables.getCausalChain(error).stream()
+                .anyMatch(cause -> cause instanceof CorruptLogException
+                        || (cause instanceof RocksDBException rocksError
+                                && rocksError.getStatus() != null
+                                && rocksError.getStatus().getCode() == Status.Code.Corruption));
+    }
+
+    @Override
+    public void close() {
+        lock.close();
+    }
+}

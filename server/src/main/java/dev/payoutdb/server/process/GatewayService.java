@@ -1,0 +1,69 @@
+package dev.payoutdb.server.process;
+
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProviderConfig;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProviderConfig;
+import dev.payoutdb.server.gateway.BankProviderFactory;
+import dev.payoutdb.server.gateway.Gateway;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Gateway} on its receipt store and its bank adapter. */
+final class GatewayService implements Service {
+    private final LoopRuntime runtime;
+    private final KeyValueStore receipts;
+    private final BankProvider provider;
+    private final Gateway gateway;
+
+    GatewayService(ProcessContext context, DataDirectory directory) {
+        runtime = LoopRuntime.create(context);
+        Environment environment = runtime.getEnvironment();
+        provider = openProvider(context, environment.loop());
+        receipts = directory.openStore(() -> RocksKeyValueStore.open(directory.getStatePath()));
+        gateway = runtime.call(() -> new Gateway(environment, provider, receipts));
+        runtime.start(gateway::start);
+    }
+
+    private static BankProvider openProvider(ProcessContext context, EventLoop loop) {
+        ProviderConfig config = context.topologySource().getFile().provider();
+        try {
+            return BankProviderFactory.openProvider(
+                    new BankProviderConfig(
+                            Objects.requireNonNullElse(config.adapter(), BankProviderConfig.DEFAULT_ADAPTER),
+                            URI.create(config.url()),
+                            context.secrets().readBankToken(),
+                            new BankProvider.Limits(config.maxPayoutsPerRequest(), config.maxRequestsPerSecond())),
+                    loop);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException("provider: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public List<LoopRuntime> getRuntimes() {
+        return List.of(runtime);
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public void stop() {
+        CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
+        runtime.run(() -> gateway.stop(() -> drained.complete(null)));
+        drained.join();
+        runtime.stop(() -> {});
+        provider.close();
+        receipts.close();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.payoutdb.server.process;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.transport.NettyEventLoop;
+import dev.payoutdb.server.transport.NettyNetwork;
+import dev.payoutdb.server.transport.NettyTransport;
+import io.micrometer.core.instrument.Timer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** One event loop with its network: the production {@link Environment} of a state machine. */
+final class LoopRuntime {
+    private static final long DELAY_PROBE_INTERVAL_MS = 250;
+
+    private final ProcessContext context;
+    private final NettyEventLoop loop;
+    private final NettyNetwork network;
+    private final Environment environment;
+    private final Timer delayTimer;
+
+    LoopRuntime(ProcessContext context, String peerName, io.netty.channel.EventLoop nettyLoop) {
+        this.context = context;
+        loop = new NettyEventLoop(nettyLoop, context.blockingExecutor(), context.fatalErrorHandler());
+        network = new NettyNetwork(peerName, loop, context.topologySource(), context.identity(), context.metrics());
+        environment = new Environment(
+                context.config().name(),
+                loop,
+                network,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                context.topologySource()::getTopology,
+                context.metrics());
+        delayTimer = context.metrics().timer("payoutdb.event.loop.delay");
+    }
+
+    /** Creates the only loop of a process, on a thread of its own. */
+    static LoopRuntime create(ProcessContext context) {
+        return new LoopRuntime(
+                context,
+                context.config().name(),
+                NettyTransport.createGroup("event-loop").next());
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    /** Runs {@code startTask} on the loop, and then accepts connections if the process has a listen address. */
+    void start(Runnable startTask) {
+        run(startTask);
+        loop.execute(this::scheduleDelayProbe);
+        Address address = context.config().listenAddress();
+        if (address != null) {
+            network.listen(address);
+        }
+    }
+
+    /** Records how late a timer runs, which shows garbage collection pauses, long tasks and a lack of CPU. */
+    private void scheduleDelayProbe() {
+        long dueNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DELAY_PROBE_INTERVAL_MS);
+        loop.schedule(DELAY_PROBE_INTERVAL_MS, () -> {
+            delayTimer.record(Duration.ofNanos(loop.nanoTime() - dueNanos));
+            scheduleDelayProbe();
+        });
+    }
+
+    /** Runs {@code task} on the loop's thread, also after {@link #stop}. */
+    <T> CompletableFuture<T> submit(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, loop.getNettyLoop());
+    }
+
+    /** Waits for {@code task} on the loop's thread. Its exception goes to the caller, and does not halt the process. */
+    <T> T call(Supplier<T> task) {
+        try {
+            return submit(task).join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw e;
+        }
+    }
+
+    void run(Runnable task) {
+        boolean _ = call(() -> {
+            task.run();
+            return true;
+        });
+    }
+
+    /** Runs {@code lastTask}, sends what it queued, and waits until no task or blocking work can touch a store. */
+    void stop(Runnable lastTask) {
+        run(() -> {
+            try {
+                lastTask.run();
+                network.close();
+            } finally {
+                loop.stop();
+            }
+        });
+        context.blockingExecutor().close();
+    }
+}

@@ -1,0 +1,19 @@
+package dev.payoutdb.server.process;
+
+import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.TopologySource;
+import dev.payoutdb.server.security.ProcessSecrets;
+import dev.payoutdb.server.transport.TlsIdentity;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+
+/** What the event loops of one process share. */
+record ProcessContext(
+        ProcessConfig config,
+        TopologySource topologySource,
+        ProcessSecrets secrets,
+        TlsIdentity identity,
+        MeterRegistry metrics,
+        ExecutorService blockingExecutor,
+        Consumer<Throwable> fatalErrorHandler) {}

@@ -1,0 +1,105 @@
+package dev.payoutdb.server.process;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.server.api.ApiConfig;
+import dev.payoutdb.server.api.ApiServer;
+import dev.payoutdb.server.api.CredentialFile;
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.security.ProcessSecrets;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs the HTTP API. Each Vert.x event loop has a {@link Router} and connections of its own, so a request stays on one
+ * thread from its first byte to its last.
+ */
+final class RouterService implements Service {
+    private static final int MAX_DEFAULT_LOOP_COUNT = 16;
+
+    private final List<LoopRuntime> runtimes = new ArrayList<>();
+    private final List<Router> routers = new ArrayList<>();
+    private final ProcessContext context;
+    private final ApiServer api;
+
+    RouterService(ProcessContext context) {
+        this.context = context;
+        int loopCount = Objects.requireNonNullElse(
+                context.config().apiLoopCount(),
+                Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_LOOP_COUNT));
+        Vertx vertx = Vertx.builder()
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(loopCount)
+                        .setPreferNativeTransport(true)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
+        Address address = requireNonNull(context.config().apiAddress());
+        // Vert.x assigns loops in rotation, so contexts that are created together get one loop each.
+        List<ContextInternal> loopContexts = Stream.generate(((VertxInternal) vertx)::createEventLoopContext)
+                .limit(loopCount)
+                .toList();
+        try {
+            api = new ApiServer(vertx, createApiConfig(address, context.secrets()), context.metrics());
+            loopContexts.forEach(this::startLoop);
+        } catch (IOException | CompletionException e) {
+            throw new ConfigurationException("Cannot serve the API on %s: %s".formatted(address, e.getMessage()), e);
+        }
+    }
+
+    private static ApiConfig createApiConfig(Address address, ProcessSecrets secrets) {
+        PemKeyCertOptions tls = address.isLoopback()
+                ? null
+                : new PemKeyCertOptions()
+                        .setCertPath(secrets.getHttpsCertificate().toString())
+                        .setKeyPath(secrets.getHttpsPrivateKey().toString());
+        return new ApiConfig(address.host(), address.port(), tls, new CredentialFile(secrets.getCredentialFile()));
+    }
+
+    private void startLoop(ContextInternal loopContext) {
+        LoopRuntime runtime =
+                new LoopRuntime(context, context.config().name() + "#" + runtimes.size(), loopContext.nettyEventLoop());
+        Router router = runtime.call(() -> new Router(runtime.getEnvironment()));
+        runtime.start(router::start);
+        runtimes.add(runtime);
+        routers.add(router);
+        waitFor(Future.future(listening -> loopContext.runOnContext(_ -> Future.succeededFuture()
+                .compose(_ -> api.listen(runtime.getEnvironment(), router))
+                .onComplete(listening))));
+    }
+
+    private static void waitFor(Future<Void> future) {
+        future.toCompletionStage().toCompletableFuture().join();
+    }
+
+    @Override
+    public List<LoopRuntime> getRuntimes() {
+        return runtimes;
+    }
+
+    /** One primary is enough: a router that left its load balancer for one failed shard would take the rest along. */
+    @Override
+    public boolean isReady() {
+        int shardCount = context.topologySource().getTopology().getShardCount();
+        return IntStream.range(0, shardCount)
+                .anyMatch(shard -> routers.getFirst().findPrimary(shard).isPresent());
+    }
+
+    @Override
+    public void stop() {
+        waitFor(api.shutdown());
+    }
+}

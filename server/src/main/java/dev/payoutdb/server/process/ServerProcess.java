@@ -1,0 +1,166 @@
+package dev.payoutdb.server.process;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.config.TopologySource;
+import dev.payoutdb.server.logging.LogConfigurator;
+import dev.payoutdb.server.security.ProcessSecrets;
+import dev.payoutdb.server.transport.TlsIdentity;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one process of the topology in this JVM, until SIGTERM or a fatal error ends the JVM. */
+public final class ServerProcess {
+    /** The exit code after a defect or a disk failure. A supervisor should restart the process. */
+    public static final int FATAL_ERROR_EXIT_CODE = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration FAILURE_REPORT_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ProcessConfig config;
+    private final @Nullable DataDirectory directory;
+
+    private ServerProcess(ProcessConfig config, @Nullable DataDirectory directory) {
+        this.config = config;
+        this.directory = directory;
+    }
+
+    /**
+     * Runs the process {@code name}. It returns only by throwing, for a process that cannot start.
+     *
+     * @param dataDirectory is unused by a router, and required by the other kinds
+     * @param expectedKind the kind that the process must have, or null for any
+     */
+    public static void run(
+            Path topologyPath, String name, @Nullable Path dataDirectory, @Nullable ProcessKind expectedKind)
+            throws InterruptedException {
+        LogConfigurator.configureServer(name);
+        TopologyFile file = TopologyFile.read(topologyPath);
+        ProcessConfig config = file.getProcess(name);
+        if (expectedKind != null && config.kind() != expectedKind) {
+            throw new ConfigurationException("%s has kind=%s in the topology. Start it with 'payoutdb %2$s'."
+                    .formatted(name, config.kind().name().toLowerCase(Locale.ROOT)));
+        }
+        TopologySource topologySource = new TopologySource(file);
+        ProcessSecrets secrets = ProcessSecrets.locate(file.resolveSecretsDirectory(topologyPath), name);
+        PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        ProcessMetrics.register(metrics, secrets.verify(topologySource.getTopology(), name));
+        new ServerProcess(config, openDataDirectory(dataDirectory, file, config))
+                .start(topologySource, secrets, metrics);
+        new TopologyReloader(topologyPath, topologySource, metrics).run();
+    }
+
+    private static @Nullable DataDirectory openDataDirectory(
+            @Nullable Path path, TopologyFile file, ProcessConfig config) {
+        if (config.kind() == ProcessKind.ROUTER) {
+            return null;
+        }
+        if (path == null) {
+            throw new ConfigurationException(config.name() + " needs --data-directory");
+        }
+        return DataDirectory.open(path, file, config);
+    }
+
+    private void start(TopologySource topologySource, ProcessSecrets secrets, PrometheusMeterRegistry metrics) {
+        Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltOnError(error));
+        MonitoringServer monitoring = new MonitoringServer(metrics);
+        if (config.monitoringAddress() != null) {
+            monitoring.listen(config.monitoringAddress(), secrets);
+        }
+        if (directory != null) {
+            ProcessMetrics.register(metrics, directory);
+        }
+        ExecutorService blockingExecutor = Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+        ProcessContext context = new ProcessContext(
+                config,
+                topologySource,
+                secrets,
+                new TlsIdentity(secrets),
+                metrics,
+                blockingExecutor,
+                this::haltOnError);
+        try {
+            Service service = startService(context);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(service, monitoring), "shutdown"));
+            monitoring.setService(service);
+        } catch (ConfigurationException e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            haltOnError(e);
+        }
+        LOG.info(
+                "Started: cluster_id={} site={} pid={}",
+                topologySource.getFile().clusterId(),
+                config.site(),
+                ProcessHandle.current().pid());
+    }
+
+    private Service startService(ProcessContext context) {
+        return switch (config.kind()) {
+            case NODE -> new NodeService(context, requireNonNull(directory));
+            case WITNESS -> new WitnessService(context, requireNonNull(directory));
+            case GATEWAY -> new GatewayService(context, requireNonNull(directory));
+            case COORDINATOR -> new CoordinatorService(context, requireNonNull(directory));
+            case ROUTER -> new RouterService(context);
+        };
+    }
+
+    private void stop(Service service, MonitoringServer monitoring) {
+        LOG.info("Stopping");
+        monitoring.markStopping();
+        runAfter(
+                STOP_TIMEOUT,
+                () -> haltOnError(new TimeoutException("The stop took over %d s".formatted(STOP_TIMEOUT.toSeconds()))));
+        service.stop();
+        LOG.info("Stopped");
+        exit(0);
+    }
+
+    /** Ends the process without an orderly stop, which would write state that the error has made doubtful. */
+    private void haltOnError(Throwable error) {
+        try {
+            // The report can block on the disk that has just failed.
+            runAfter(FAILURE_REPORT_TIMEOUT, () -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
+            LOG.error("Halting after a fatal error", error);
+            if (directory != null) {
+                directory.recordFailure(error);
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot mark the data as corrupt", e);
+        } finally {
+            exit(FATAL_ERROR_EXIT_CODE);
+        }
+    }
+
+    /** Synchronized, so that an orderly stop cannot report success while a fatal error is being reported. */
+    private static synchronized void exit(int exitCode) {
+        try {
+            LogConfigurator.stopLogging();
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
+
+    private static void runAfter(Duration delay, Runnable task) {
+        CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(task);
+    }
+}

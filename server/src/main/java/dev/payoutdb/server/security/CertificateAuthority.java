@@ -1,0 +1,162 @@
+package dev.payoutdb.server.security;
+
+import com.google.common.net.InetAddresses;
+import dev.payoutdb.server.config.ConfigurationException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemReader;
+
+/** A self-signed authority that issues ECDSA P-256 certificates. */
+final class CertificateAuthority {
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+    private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(825);
+    private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+    private static final int SERIAL_NUMBER_BITS = 127;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final X509Certificate certificate;
+    private final PrivateKey privateKey;
+
+    record IssuedCertificate(String certificatePem, String privateKeyPem) {
+        @Override
+        public String toString() {
+            return certificatePem;
+        }
+    }
+
+    private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
+        this.certificate = certificate;
+        this.privateKey = privateKey;
+    }
+
+    /** Reads the authority of {@code purpose} from {@code directory}, after creating it if it has no certificate. */
+    static CertificateAuthority open(Path directory, String purpose, String clusterId)
+            throws IOException, GeneralSecurityException {
+        Path certificateFile = directory.resolve(purpose + "-ca.pem");
+        Path keyFile = directory.resolve(purpose + "-ca-key.pem");
+        X500Principal subject = new X500Principal("CN=payoutdb " + purpose + " authority,O=" + clusterId);
+        if (!Files.exists(certificateFile)) {
+            KeyPair keys = generateKeyPair();
+            X509v3CertificateBuilder builder = createBuilder(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            PrivateFiles.write(
+                    keyFile, encodePem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+            PrivateFiles.write(
+                    certificateFile,
+                    encodePem("CERTIFICATE", sign(builder, keys.getPrivate()).getEncoded()));
+        }
+        X509Certificate certificate = ProcessSecrets.readCertificate(certificateFile);
+        if (!certificate.getSubjectX500Principal().equals(subject)) {
+            throw new ConfigurationException("%s has the subject %s, which is not that of cluster_id=%s"
+                    .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
+        }
+        try (PemReader reader = new PemReader(new StringReader(Files.readString(keyFile)))) {
+            PKCS8EncodedKeySpec key =
+                    new PKCS8EncodedKeySpec(reader.readPemObject().getContent());
+            return new CertificateAuthority(
+                    certificate, KeyFactory.getInstance("EC").generatePrivate(key));
+        }
+    }
+
+    String getCertificatePem() throws GeneralSecurityException {
+        return encodePem("CERTIFICATE", certificate.getEncoded());
+    }
+
+    /** Issues a certificate for TLS clients and servers, with {@code hosts} as its alternative names. */
+    IssuedCertificate issue(X500Principal subject, Collection<String> hosts)
+            throws IOException, GeneralSecurityException {
+        KeyPair keys = generateKeyPair();
+        X509v3CertificateBuilder builder = createBuilder(
+                        certificate.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {
+                    KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                }))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()));
+        if (!hosts.isEmpty()) {
+            GeneralName[] names = hosts.stream()
+                    .map(host -> new GeneralName(
+                            InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                    .toArray(GeneralName[]::new);
+            builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+        }
+        return new IssuedCertificate(
+                encodePem("CERTIFICATE", sign(builder, privateKey).getEncoded()),
+                encodePem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    }
+
+    private static X509v3CertificateBuilder createBuilder(
+            X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(SERIAL_NUMBER_BITS, RANDOM),
+                        Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        publicKey)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder builder, PrivateKey signingKey)
+            throws GeneralSecurityException {
+        try {
+            return new JcaX509CertificateConverter()
+                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException(e);
+        }
+    }
+
+    private static KeyPair generateKeyPair() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+        return generator.generateKeyPair();
+    }
+
+    private static String encodePem(String type, byte[] content) {
+        String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+        return "-----BEGIN " + type + "-----\n" + base64 + "\n-----END " + type + "-----\n";
+    }
+}

@@ -1,0 +1,177 @@
+package dev.payoutdb.server.security;
+
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.api.CredentialFile;
+import dev.payoutdb.server.api.Role;
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.config.ZooKeeperConfig;
+import dev.payoutdb.server.security.CertificateAuthority.IssuedCertificate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates a deployment's secrets directory.
+ *
+ * <p>{@code authority/} holds the keys that issue certificates, and no process needs it. {@code clients/} holds the
+ * initial API tokens and the certificate that HTTPS clients trust. {@code processes/NAME/} holds all that one process
+ * needs. The transport, ZooKeeper and HTTPS have separate authorities, because ZooKeeper admits any certificate that
+ * its authority signed.
+ */
+public final class DeploymentSecrets {
+    private final TopologyFile file;
+    private final Topology topology;
+    private final Path directory;
+    private final CertificateAuthority transportAuthority;
+    private final CertificateAuthority zooKeeperAuthority;
+    private final CertificateAuthority httpsAuthority;
+
+    /** The initial API credentials. */
+    public record Tokens(String clientToken, String auditorToken, String operatorToken) {
+        @Override
+        public String toString() {
+            return "Tokens[redacted]";
+        }
+    }
+
+    private DeploymentSecrets(TopologyFile file, Path directory) throws IOException, GeneralSecurityException {
+        this.file = file;
+        this.topology = file.toTopology();
+        this.directory = directory;
+        Path authorityDirectory = directory.resolve("authority");
+        if (Files.exists(directory.resolve("processes")) && !Files.exists(authorityDirectory)) {
+            throw new ConfigurationException(
+                    "%s has processes/ but no authority/. Restore it, because the processes would not trust a new one."
+                            .formatted(directory));
+        }
+        for (Path path : List.of(directory, authorityDirectory, directory.resolve("clients"))) {
+            PrivateFiles.createDirectory(path);
+        }
+        transportAuthority = CertificateAuthority.open(authorityDirectory, "transport", file.clusterId());
+        zooKeeperAuthority = CertificateAuthority.open(authorityDirectory, "zookeeper", file.clusterId());
+        httpsAuthority = CertificateAuthority.open(authorityDirectory, "https", file.clusterId());
+    }
+
+    /**
+     * Creates the secrets that {@code directory} lacks, and keeps those that it has.
+     *
+     * @param bankToken replaces the gateways' bank credential; null leaves it as it is
+     */
+    public static Tokens generate(TopologyFile file, Path directory, @Nullable String bankToken) {
+        try {
+            DeploymentSecrets secrets = new DeploymentSecrets(file, directory);
+            PrivateFiles.write(getHttpsAuthorityFile(directory), secrets.httpsAuthority.getCertificatePem());
+            Tokens tokens = new Tokens(
+                    secrets.ensureToken(Role.CLIENT),
+                    secrets.ensureToken(Role.AUDITOR),
+                    secrets.ensureToken(Role.OPERATOR));
+            for (ProcessConfig process : file.processes()) {
+                secrets.generateProcessSecrets(process, bankToken);
+            }
+            return tokens;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigurationException("Cannot generate the secrets in %s: %s".formatted(directory, e), e);
+        }
+    }
+
+    /** Returns the certificate that clients of the API and of the monitoring endpoints trust. */
+    public static Path getHttpsAuthorityFile(Path directory) {
+        return directory.resolve("clients").resolve("https-ca.pem");
+    }
+
+    private Path getInitialCredentialFile() {
+        return directory.resolve("authority").resolve("credentials.json");
+    }
+
+    private String ensureToken(Role role) throws IOException {
+        String name = role.name().toLowerCase(Locale.ROOT);
+        Path issuedTokenFile = directory.resolve("clients").resolve(name + "-token");
+        if (!Files.exists(issuedTokenFile)) {
+            PrivateFiles.write(issuedTokenFile, new CredentialFile(getInitialCredentialFile()).add(name, role) + "\n");
+        }
+        return Files.readString(issuedTokenFile).strip();
+    }
+
+    private void generateProcessSecrets(ProcessConfig process, @Nullable String bankToken)
+            throws IOException, GeneralSecurityException {
+        ProcessSecrets secrets = ProcessSecrets.locate(directory, process.name());
+        X500Principal subject = ProcessSubject.create(topology, process.name());
+        PrivateFiles.createDirectory(secrets.directory());
+        if (!Files.exists(secrets.getCertificate())) {
+            PrivateFiles.write(secrets.getAuthorityCertificate(), transportAuthority.getCertificatePem());
+            write(transportAuthority.issue(subject, List.of()), secrets.getCertificate(), secrets.getPrivateKey());
+        }
+        secrets.verify(topology, process.name());
+        boolean servesHttps = process.kind() == ProcessKind.ROUTER
+                || (process.monitoringAddress() != null
+                        && !process.monitoringAddress().isLoopback());
+        if (servesHttps && !Files.exists(secrets.getHttpsCertificate())) {
+            write(
+                    httpsAuthority.issue(subject, listHosts(process)),
+                    secrets.getHttpsCertificate(),
+                    secrets.getHttpsPrivateKey());
+        }
+        if (process.kind() == ProcessKind.COORDINATOR && !Files.exists(secrets.getZooKeeperKeyStore())) {
+            IssuedCertificate issued = zooKeeperAuthority.issue(subject, listHosts(process));
+            PrivateFiles.write(secrets.getZooKeeperTrustStore(), zooKeeperAuthority.getCertificatePem());
+            PrivateFiles.write(secrets.getZooKeeperKeyStore(), issued.privateKeyPem() + issued.certificatePem());
+        }
+        if (process.kind() == ProcessKind.ROUTER && !Files.exists(secrets.getCredentialFile())) {
+            PrivateFiles.write(secrets.getCredentialFile(), Files.readString(findCurrentCredentialFile()));
+        }
+        if (process.kind() == ProcessKind.GATEWAY && bankToken != null) {
+            PrivateFiles.write(secrets.getBankTokenFile(), bankToken + "\n");
+        }
+    }
+
+    /** Prefers an existing router's file, so that an added router does not accept a revoked credential. */
+    private Path findCurrentCredentialFile() {
+        return file.getProcesses(ProcessKind.ROUTER).stream()
+                .map(router -> ProcessSecrets.locate(directory, router.name()).getCredentialFile())
+                .filter(Files::exists)
+                .findFirst()
+                .orElse(getInitialCredentialFile());
+    }
+
+    /** Writes the certificate last, because its presence marks the pair as complete. */
+    private static void write(IssuedCertificate issued, Path certificateFile, Path keyFile) throws IOException {
+        PrivateFiles.write(keyFile, issued.privateKeyPem());
+        PrivateFiles.write(certificateFile, issued.certificatePem());
+    }
+
+    private static Set<String> listHosts(ProcessConfig process) {
+        List<@Nullable Address> addresses = new ArrayList<>();
+        Collections.addAll(
+                addresses,
+                process.listenAddress(),
+                process.advertisedAddress(),
+                process.apiAddress(),
+                process.monitoringAddress());
+        ZooKeeperConfig member = process.zookeeper();
+        if (member != null) {
+            Collections.addAll(addresses, member.quorumAddress(), member.electionAddress(), member.clientAddress());
+        }
+        Set<String> hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
+        hosts.addAll(Objects.requireNonNullElse(process.certificateHosts(), List.of()));
+        for (Address address : addresses) {
+            if (address != null && !address.isWildcard()) {
+                hosts.add(address.host());
+            }
+        }
+        return hosts;
+    }
+}

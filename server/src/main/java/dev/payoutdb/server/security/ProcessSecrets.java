@@ -1,0 +1,98 @@
+package dev.payoutdb.server.security;
+
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.config.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import javax.security.auth.x500.X500Principal;
+
+/** The files in one process's secrets directory. Certificates and keys are PEM, and keys are PKCS#8. */
+public record ProcessSecrets(Path directory) {
+    public static ProcessSecrets locate(Path secretsDirectory, String processName) {
+        return new ProcessSecrets(secretsDirectory.resolve("processes").resolve(processName));
+    }
+
+    public Path getAuthorityCertificate() {
+        return directory.resolve("transport-ca.pem");
+    }
+
+    public Path getCertificate() {
+        return directory.resolve("transport-certificate.pem");
+    }
+
+    public Path getPrivateKey() {
+        return directory.resolve("transport-key.pem");
+    }
+
+    /** Returns the certificate of the API and of the monitoring endpoint, where they are not bound to loopback. */
+    public Path getHttpsCertificate() {
+        return directory.resolve("https-certificate.pem");
+    }
+
+    public Path getHttpsPrivateKey() {
+        return directory.resolve("https-key.pem");
+    }
+
+    /** Returns a coordinator's key and certificate, in one file. */
+    public Path getZooKeeperKeyStore() {
+        return directory.resolve("zookeeper-keystore.pem");
+    }
+
+    public Path getZooKeeperTrustStore() {
+        return directory.resolve("zookeeper-ca.pem");
+    }
+
+    /** Returns a router's API credentials. */
+    public Path getCredentialFile() {
+        return directory.resolve("credentials.json");
+    }
+
+    /** Returns the file of the bank credential, which only gateways have. */
+    public Path getBankTokenFile() {
+        return directory.resolve("bank-token");
+    }
+
+    public String readBankToken() {
+        try {
+            return Files.readString(getBankTokenFile()).strip();
+        } catch (IOException e) {
+            throw new ConfigurationException(
+                    "Cannot read the bank credential: %s. Run 'payoutdb init --bank-token-file FILE'.".formatted(e), e);
+        }
+    }
+
+    /** Checks that the directory is private, and that its certificate is valid for {@code processName}. */
+    public X509Certificate verify(Topology topology, String processName) {
+        if (!Files.isRegularFile(getCertificate())) {
+            throw new ConfigurationException("%s does not exist. Run 'payoutdb init', and copy the secrets of %s there."
+                    .formatted(getCertificate(), processName));
+        }
+        try {
+            if (PrivateFiles.isAccessibleToOthers(directory)) {
+                throw new ConfigurationException(
+                        "Other users can access %s. Run 'chmod 700' on it.".formatted(directory));
+            }
+            X509Certificate certificate = readCertificate(getCertificate());
+            certificate.checkValidity();
+            X500Principal expected = ProcessSubject.create(topology, processName);
+            if (!certificate.getSubjectX500Principal().equals(expected)) {
+                throw new ConfigurationException("%s has the subject %s, but the topology requires %s"
+                        .formatted(getCertificate(), certificate.getSubjectX500Principal(), expected));
+            }
+            return certificate;
+        } catch (IOException | CertificateException e) {
+            throw new ConfigurationException("Cannot use the certificate %s: %s".formatted(getCertificate(), e), e);
+        }
+    }
+
+    static X509Certificate readCertificate(Path file) throws IOException, CertificateException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        }
+    }
+}

@@ -1,0 +1,305 @@
+package dev.payoutdb.server.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.security.ProcessSubject;
+import dev.payoutdb.server.transport.TransportMetrics.CloseReason;
+import dev.payoutdb.server.transport.TransportMetrics.DropReason;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection: preamble, TLS handshake, identity check, and then frames in both directions.
+ *
+ * <p>Timeouts count the network's ticks instead of elapsed time, so a pause of this process closes nothing. Each end
+ * sends a keepalive when it has been idle, and any received byte resets the timeout, so a slow transfer survives.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation ends in the close listener.
+final class Connection {
+    static final int TICK_MS = 250;
+
+    private static final int KEEPALIVE_TICKS = 1_000 / TICK_MS;
+    private static final int READ_TIMEOUT_TICKS = 3_000 / TICK_MS;
+    private static final int HANDSHAKE_TIMEOUT_TICKS = 5_000 / TICK_MS;
+    private static final int WRITE_BUFFER_BYTES = 64 << 10;
+    private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_MESSAGE_BYTES;
+
+    /** What a connection may queue even when other connections have used up the network's budget. */
+    private static final long RESERVED_UNSENT_BYTES = 256 << 10;
+
+    private final NettyNetwork network;
+    private final Channel channel;
+    private final ActivityHandler activityHandler = new ActivityHandler();
+
+    /** Null until an accepted connection has authenticated its peer. */
+    private @Nullable Link link;
+
+    private @Nullable ByteBuf writeBuffer;
+    private @Nullable CloseReason closeReason;
+    private boolean established;
+    private boolean flushRequested;
+    private long unsentBytes;
+    private int ticksSinceRead;
+    private int ticksSinceWrite;
+
+    Connection(NettyNetwork network, Channel channel) {
+        this.network = network;
+        this.channel = channel;
+        channel.pipeline().addLast(activityHandler);
+        channel.closeFuture().addListener(_ -> network.getLoop().runGuarded(this::handleClose));
+    }
+
+    /** Starts the handshake of a channel that has connected to the peer of {@code dialingLink}. */
+    void startClient(Link dialingLink) {
+        link = dialingLink;
+        Preamble preamble = new Preamble(network.getPeerName(), dialingLink.getPeer(), dialingLink.getLane());
+        // The flush of the TLS ClientHello carries the preamble too.
+        channel.write(Unpooled.wrappedBuffer(preamble.encode()));
+        startTls(true, dialingLink.getPeer(), dialingLink.getLane());
+    }
+
+    void startServer() {
+        channel.pipeline().addLast(new PreambleDecoder());
+    }
+
+    private void startTls(boolean isClient, String peer, Lane lane) {
+        SslHandler tls = network.getIdentity().createHandler(channel.alloc(), isClient);
+        channel.pipeline().addLast(tls, new FrameDecoder(tls, peer, lane));
+    }
+
+    private void authenticate(SslHandler tls, String peer, Lane lane) throws SSLPeerUnverifiedException {
+        X500Principal expected = ProcessSubject.create(network.getTopology(), Preamble.getProcessName(peer));
+        X500Principal actual = TlsIdentity.getPeerSubject(tls);
+        if (!expected.equals(actual)) {
+            throw new SSLPeerUnverifiedException(
+                    "The certificate has subject %s, expected %s".formatted(actual, expected));
+        }
+        established = true;
+        ticksSinceRead = 0;
+        boolean accepted = link == null;
+        link = network.getLink(peer, lane);
+        link.handleEstablished(this, accepted);
+        if (accepted) {
+            // In TLS 1.3 the client finishes first. This frame tells it that its certificate was accepted.
+            sendKeepalive();
+        }
+    }
+
+    boolean isEstablished() {
+        return established;
+    }
+
+    void send(Envelope envelope, boolean allowCompression) {
+        int size = envelope.getSerializedSize() + FrameCodec.HEADER_BYTES;
+        if (unsentBytes + size > RESERVED_UNSENT_BYTES
+                && (unsentBytes + size > MAX_UNSENT_BYTES || !network.hasUnsentCapacity(size))) {
+            network.getMetrics().recordDrop(DropReason.QUEUE_FULL);
+            return;
+        }
+        ByteBuf buffer = prepareWriteBuffer(allowCompression ? 0 : size);
+        int startIndex = buffer.writerIndex();
+        network.getCodec().encode(envelope, allowCompression, buffer);
+        addUnsentBytes(buffer.writerIndex() - startIndex);
+        network.getMetrics().recordSentMessage();
+    }
+
+    private void sendKeepalive() {
+        FrameCodec.encodeKeepalive(prepareWriteBuffer(FrameCodec.HEADER_BYTES));
+        addUnsentBytes(FrameCodec.HEADER_BYTES);
+    }
+
+    /** Returns the buffer that collects this loop iteration's frames, which then share a TLS record and a write. */
+    private ByteBuf prepareWriteBuffer(int expectedBytes) {
+        ticksSinceWrite = 0;
+        if (writeBuffer != null && writeBuffer.readableBytes() >= WRITE_BUFFER_BYTES) {
+            writeBufferedFrames();
+        }
+        if (!flushRequested) {
+            flushRequested = true;
+            network.requestFlush(this);
+        }
+        if (writeBuffer == null) {
+            writeBuffer = channel.alloc().directBuffer(Math.max(expectedBytes, 512));
+        }
+        return writeBuffer;
+    }
+
+    void flush() {
+        flushRequested = false;
+        writeBufferedFrames();
+        channel.flush();
+    }
+
+    private void writeBufferedFrames() {
+        ByteBuf buffer = writeBuffer;
+        if (buffer == null) {
+            return;
+        }
+        writeBuffer = null;
+        int byteCount = buffer.readableBytes();
+        network.getMetrics().recordSentBytes(byteCount);
+        channel.write(buffer).addListener(result -> {
+            addUnsentBytes(-byteCount);
+            if (!result.isSuccess()) {
+                handleError(result.cause());
+            }
+        });
+    }
+
+    private void addUnsentBytes(int byteCount) {
+        unsentBytes += byteCount;
+        network.addUnsentBytes(byteCount);
+    }
+
+    void handleTick() {
+        if (++ticksSinceRead > (established ? READ_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS)) {
+            close(CloseReason.TIMEOUT);
+        } else if (established && ++ticksSinceWrite >= KEEPALIVE_TICKS) {
+            sendKeepalive();
+        }
+    }
+
+    /** Closes the socket at once. It bypasses TLS, whose close would wait for an unreachable peer to read. */
+    void close(CloseReason reason) {
+        if (closeReason == null) {
+            closeReason = reason;
+            ChannelHandlerContext context = channel.pipeline().context(activityHandler);
+            if (context != null) {
+                context.close();
+            }
+        }
+    }
+
+    private void handleClose() {
+        closeReason = Objects.requireNonNullElse(closeReason, CloseReason.DISCONNECTED);
+        network.getMetrics().recordClose(closeReason);
+        network.removeConnection(this);
+        if (link != null) {
+            link.handleClosed(this, closeReason);
+        }
+    }
+
+    private void handleError(Throwable error) {
+        Throwable cause = Throwables.getRootCause(error);
+        if (cause instanceof Error) {
+            network.getLoop().fail(error);
+        } else if (closeReason == null
+                && channel.isOpen()
+                && (error instanceof DecoderException || error instanceof SSLException)) {
+            network.logWarning("Rejected the connection with peer=%s address=%s: %s"
+                    .formatted(link == null ? "unknown" : link.getPeer(), channel.remoteAddress(), cause));
+            close(CloseReason.REJECTED);
+        } else {
+            close(CloseReason.DISCONNECTED);
+        }
+    }
+
+    /** Sees the bytes below TLS. A handshake must finish in time however its bytes are spread. */
+    private final class ActivityHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            if (established) {
+                ticksSinceRead = 0;
+            }
+            network.getMetrics().recordReceivedBytes(((ByteBuf) bytes).readableBytes());
+            context.fireChannelRead(bytes);
+        }
+    }
+
+    private final class PreambleDecoder extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+            int length = input.bytesBefore(Math.min(input.readableBytes(), Preamble.MAX_BYTES), (byte) '\n');
+            if (closeReason != null || (length < 0 && input.readableBytes() < Preamble.MAX_BYTES)) {
+                return;
+            }
+            Preamble preamble = Preamble.parse(input.readString(Math.max(length, 0), StandardCharsets.US_ASCII))
+                    .orElseThrow(() -> new CorruptedFrameException("The first line is not a PAYOUTDB/1 preamble"));
+            input.skipBytes(1);
+            if (!network.isExpected(preamble)) {
+                throw new CorruptedFrameException("The topology does not allow " + preamble);
+            }
+            startTls(false, preamble.sourcePeer(), preamble.lane());
+            context.pipeline().remove(this);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            handleError(error);
+        }
+    }
+
+    private final class FrameDecoder extends ByteToMessageDecoder {
+        private final SslHandler tls;
+        private final String peer;
+        private final Lane lane;
+
+        FrameDecoder(SslHandler tls, String peer, Lane lane) {
+            this.tls = tls;
+            this.peer = peer;
+            this.lane = lane;
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            tls.handshakeFuture()
+                    .addListener(handshake -> network.getLoop().runGuarded(() -> {
+                        if (!handshake.isSuccess()) {
+                            handleError(handshake.cause());
+                        } else if (closeReason == null && !established) {
+                            tryAuthenticate();
+                        }
+                    }));
+        }
+
+        private void tryAuthenticate() {
+            try {
+                authenticate(tls, peer, lane);
+            } catch (SSLPeerUnverifiedException e) {
+                handleError(e);
+            }
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+                throws InvalidProtocolBufferException {
+            if (closeReason == null && !established) {
+                // Data can follow the handshake in the same read, before its listener has run.
+                tryAuthenticate();
+            }
+            if (closeReason != null) {
+                input.skipBytes(input.readableBytes());
+                return;
+            }
+            Link sourceLink = requireNonNull(link);
+            Envelope envelope = network.getCodec().decode(input);
+            sourceLink.resetBackoff();
+            if (envelope != null) {
+                network.deliver(peer, sourceLink.getProcessName(), envelope);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            handleError(error);
+        }
+    }
+}

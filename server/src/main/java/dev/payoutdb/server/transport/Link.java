@@ -1,0 +1,190 @@
+package dev.payoutdb.server.transport;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.server.transport.TransportMetrics.CloseReason;
+import dev.payoutdb.server.transport.TransportMetrics.DropReason;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The path to one peer on one lane. It sends on the newest established connection, whichever end dialed it, because an
+ * older one may lead to a machine that has lost power. Without one, it queues briefly and dials.
+ */
+final class Link {
+    private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+    private static final long MIN_BACKOFF_MS = 25;
+    private static final long MAX_BACKOFF_MS = 1_000;
+
+    /** A queued message shortens the backoff to this. */
+    private static final long MAX_BACKOFF_WITH_MESSAGES_MS = 200;
+
+    private static final long MAX_QUEUE_TIME_MS = 2_000;
+    private static final int MAX_QUEUED_MESSAGES = 1_000;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+    private final NettyNetwork network;
+    private final String peer;
+    private final String processName;
+    private final Lane lane;
+    private final ArrayDeque<QueuedMessage> queue = new ArrayDeque<>();
+
+    private @Nullable Connection dialedConnection;
+    private @Nullable Connection acceptedConnection;
+    private @Nullable Connection currentConnection;
+    private @Nullable Cancellable dialTimer;
+    private long dialTimerDeadlineMs;
+    private boolean connecting;
+    private boolean keptConnected;
+    private long backoffMs;
+    private long lastFailureAtMs;
+    private long queuedBytes;
+
+    private record QueuedMessage(Envelope envelope, long queuedAtMs) {}
+
+    Link(NettyNetwork network, String peer, Lane lane) {
+        this.network = network;
+        this.peer = peer;
+        this.processName = Preamble.getProcessName(peer);
+        this.lane = lane;
+        this.lastFailureAtMs = network.getLoop().monotonicMillis();
+    }
+
+    String getPeer() {
+        return peer;
+    }
+
+    String getProcessName() {
+        return processName;
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    void send(Envelope envelope) {
+        int size = envelope.getSerializedSize();
+        if (currentConnection != null) {
+            currentConnection.send(envelope, lane != Lane.CONTROL && network.isInOtherSite(processName));
+        } else if (!network.canDial(peer)) {
+            network.getMetrics().recordDrop(DropReason.UNREACHABLE);
+        } else {
+            queue.add(new QueuedMessage(envelope, network.getLoop().monotonicMillis()));
+            queuedBytes += size;
+            while (queue.size() > MAX_QUEUED_MESSAGES || (queuedBytes > MAX_QUEUED_BYTES && queue.size() > 1)) {
+                dropOldestMessage(DropReason.QUEUE_FULL);
+            }
+            scheduleDial();
+        }
+    }
+
+    void keepConnected() {
+        keptConnected = true;
+        scheduleDial();
+    }
+
+    void dropExpiredMessages() {
+        while (!queue.isEmpty()
+                && network.getLoop().monotonicMillis() - queue.element().queuedAtMs() > MAX_QUEUE_TIME_MS) {
+            dropOldestMessage(DropReason.UNREACHABLE);
+        }
+    }
+
+    private void dropOldestMessage(DropReason reason) {
+        queuedBytes -= queue.remove().envelope().getSerializedSize();
+        network.getMetrics().recordDrop(reason);
+    }
+
+    private boolean needsDial() {
+        return currentConnection == null
+                && dialedConnection == null
+                && !connecting
+                && (keptConnected || !queue.isEmpty())
+                && network.canDial(peer);
+    }
+
+    private void scheduleDial() {
+        if (!needsDial()) {
+            return;
+        }
+        long deadlineMs =
+                lastFailureAtMs + (queue.isEmpty() ? backoffMs : Math.min(backoffMs, MAX_BACKOFF_WITH_MESSAGES_MS));
+        if (dialTimer != null) {
+            if (dialTimerDeadlineMs <= deadlineMs) {
+                return;
+            }
+            dialTimer.cancel();
+        }
+        dialTimerDeadlineMs = deadlineMs;
+        dialTimer = network.getLoop()
+                .schedule(Math.max(0, deadlineMs - network.getLoop().monotonicMillis()), this::dial);
+    }
+
+    private void dial() {
+        dialTimer = null;
+        if (needsDial()) {
+            connecting = true;
+            network.dial(peer, this::handleDialResult);
+        }
+    }
+
+    private void handleDialResult(@Nullable Connection connection) {
+        connecting = false;
+        if (connection == null) {
+            recordFailure();
+        } else {
+            dialedConnection = connection;
+            connection.startClient(this);
+        }
+    }
+
+    void handleEstablished(Connection connection, boolean accepted) {
+        currentConnection = connection;
+        if (accepted) {
+            Connection replaced = acceptedConnection;
+            acceptedConnection = connection;
+            if (replaced != null) {
+                replaced.close(CloseReason.LOCAL);
+            }
+        }
+        dropExpiredMessages();
+        List<QueuedMessage> messages = List.copyOf(queue);
+        queue.clear();
+        queuedBytes = 0;
+        messages.forEach(message -> send(message.envelope()));
+    }
+
+    /** Called when the peer sends a frame, which shows that it accepted this process's certificate. */
+    void resetBackoff() {
+        backoffMs = 0;
+    }
+
+    void handleClosed(Connection connection, CloseReason reason) {
+        if (connection.equals(dialedConnection)) {
+            dialedConnection = null;
+        }
+        if (connection.equals(acceptedConnection)) {
+            acceptedConnection = null;
+        }
+        if (connection.equals(currentConnection)) {
+            boolean useDialed = dialedConnection != null && dialedConnection.isEstablished();
+            currentConnection = useDialed ? dialedConnection : acceptedConnection;
+            if (currentConnection == null && lane == Lane.CONTROL && reason != CloseReason.LOCAL) {
+                LOG.info("Lost the connection to peer={}: reason={}", peer, reason);
+            }
+        }
+        recordFailure();
+    }
+
+    private void recordFailure() {
+        lastFailureAtMs = network.getLoop().monotonicMillis();
+        // The jitter spreads the dials of the many processes that lose a peer at the same instant.
+        backoffMs = Math.clamp(2 * backoffMs, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+        backoffMs -= ThreadLocalRandom.current().nextLong(backoffMs / 4);
+        scheduleDial();
+    }
+}

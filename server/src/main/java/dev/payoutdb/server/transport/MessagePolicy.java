@@ -1,0 +1,133 @@
+package dev.payoutdb.server.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The lane of each message type, and which processes may send and receive it. */
+public final class MessagePolicy {
+    private static final Map<Envelope.MessageCase, Rule> RULES = new EnumMap<>(Envelope.MessageCase.class);
+
+    static {
+        for (Envelope.MessageCase type : Envelope.MessageCase.values()) {
+            RULES.put(type, createRule(type));
+        }
+    }
+
+    private enum Party {
+        /** A node of the envelope's shard. */
+        SHARD_NODE(ProcessKind.NODE),
+        ANY_NODE(ProcessKind.NODE),
+        /** A witness of any group, because a forced failover can give a shard another group. */
+        WITNESS(ProcessKind.WITNESS),
+        GATEWAY(ProcessKind.GATEWAY),
+        ROUTER(ProcessKind.ROUTER),
+        COORDINATOR(ProcessKind.COORDINATOR);
+
+        private final ProcessKind kind;
+
+        Party(ProcessKind kind) {
+            this.kind = kind;
+        }
+
+        boolean includes(ProcessSpec process, int shard) {
+            return process.kind() == kind && (this != SHARD_NODE || process.shard() == shard);
+        }
+    }
+
+    private record Rule(Lane lane, List<Party> senders, List<Party> receivers) {
+        Rule(Lane lane, Party sender, Party receiver) {
+            this(lane, List.of(sender), List.of(receiver));
+        }
+    }
+
+    private MessagePolicy() {}
+
+    /** The switch has no default, so that a new message type does not compile until it has a rule. */
+    private static Rule createRule(Envelope.MessageCase type) {
+        List<Party> shardNode = List.of(Party.SHARD_NODE);
+        List<Party> logHolders = List.of(Party.SHARD_NODE, Party.WITNESS);
+        List<Party> witnessReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
+        List<Party> statusReaders = List.of(Party.ANY_NODE, Party.GATEWAY, Party.ROUTER);
+        List<Party> clusterReaders = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.ROUTER);
+        return switch (type) {
+            case CLAIM_REQUEST, WRITE_REQUEST, READ_REQUEST -> new Rule(Lane.CONTROL, Party.ROUTER, Party.SHARD_NODE);
+            case CLAIM_REPLY, WRITE_REPLY, READ_REPLY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.ROUTER);
+            case ADMIN_REQUEST -> new Rule(Lane.BULK, Party.ROUTER, Party.SHARD_NODE);
+            case ADMIN_REPLY -> new Rule(Lane.BULK, Party.SHARD_NODE, Party.ROUTER);
+            case STATUS_QUERY -> new Rule(Lane.CONTROL, statusReaders, List.of(Party.ANY_NODE));
+            case NODE_STATUS -> new Rule(Lane.CONTROL, shardNode, statusReaders);
+
+            case WITNESS_APPEND, SEAL -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.WITNESS);
+            case WITNESS_APPEND_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.SHARD_NODE);
+            case WITNESS_QUERY -> new Rule(Lane.CONTROL, witnessReaders, List.of(Party.WITNESS));
+            case WITNESS_STATUS -> new Rule(Lane.CONTROL, List.of(Party.WITNESS), witnessReaders);
+            case PROMISE_QUERY, PROMISE_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.WITNESS);
+            case CHUNK_READ -> new Rule(Lane.BULK, shardNode, logHolders);
+            case CHUNK_PAGE -> new Rule(Lane.BULK, logHolders, shardNode);
+
+            case FETCH, FETCH_REPLY, SNAPSHOT_READ, SNAPSHOT_PAGE -> new Rule(Lane.REPLICATION, shardNode, shardNode);
+            case FRESHNESS_PROBE,
+                    FRESHNESS_REPLY,
+                    FOLLOWER_REPORT,
+                    PRIMARY_ANNOUNCEMENT,
+                    SWITCHOVER_OFFER,
+                    LOG_SUMMARY_QUERY,
+                    LOG_SUMMARY -> new Rule(Lane.CONTROL, shardNode, shardNode);
+            case CLAIM_SCAN, CLAIM_SCAN_REPLY -> new Rule(Lane.BULK, Party.ANY_NODE, Party.ANY_NODE);
+
+            case PULL, BATCH_REPORT -> new Rule(Lane.CONTROL, Party.GATEWAY, Party.SHARD_NODE);
+            case HANDOVER, BATCH_QUERY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.GATEWAY);
+            case RECEIPT_READ -> new Rule(Lane.BULK, Party.SHARD_NODE, Party.GATEWAY);
+            case RECEIPT_PAGE -> new Rule(Lane.BULK, Party.GATEWAY, Party.SHARD_NODE);
+
+            case COORDINATOR_REQUEST -> new Rule(Lane.CONTROL, clusterReaders, List.of(Party.COORDINATOR));
+            case COORDINATOR_REPLY -> new Rule(Lane.CONTROL, List.of(Party.COORDINATOR), clusterReaders);
+            case MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
+        };
+    }
+
+    public static Lane getLane(Envelope envelope) {
+        return getRule(envelope).lane();
+    }
+
+    /** Returns whether {@code receiver} may accept {@code envelope} from the authenticated {@code sender}. */
+    public static boolean isAuthorized(Topology topology, ProcessSpec sender, ProcessSpec receiver, Envelope envelope) {
+        int shard = envelope.getShard();
+        Rule rule = getRule(envelope);
+        return shard >= 0
+                && shard < topology.getShardCount()
+                && includes(rule.senders(), sender, shard)
+                && includes(rule.receivers(), receiver, shard)
+                && (!envelope.hasCoordinatorRequest() || mayRequest(sender, shard, envelope.getCoordinatorRequest()));
+    }
+
+    private static boolean mayRequest(ProcessSpec sender, int shard, CoordinatorRequest request) {
+        return switch (request.getOperationCase()) {
+            case TAKE_EPOCH -> Party.SHARD_NODE.includes(sender, shard);
+            case DECLARE_SITE -> Party.ROUTER.includes(sender, shard);
+            case READ_CLUSTER -> true;
+            case OPERATION_NOT_SET -> false;
+        };
+    }
+
+    private static boolean includes(List<Party> parties, ProcessSpec process, int shard) {
+        for (Party party : parties) {
+            if (party.includes(process, shard)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Rule getRule(Envelope envelope) {
+        return requireNonNull(RULES.get(envelope.getMessageCase()));
+    }
+}

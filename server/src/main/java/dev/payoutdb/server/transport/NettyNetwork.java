@@ -1,0 +1,274 @@
+package dev.payoutdb.server.transport;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.TopologySource;
+import dev.payoutdb.server.transport.TransportMetrics.CloseReason;
+import dev.payoutdb.server.transport.TransportMetrics.DropReason;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.util.internal.PlatformDependent;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Network} of one event loop: Protobuf envelopes over mutual TLS, on one connection for each lane. */
+public final class NettyNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    private static final int MAX_HANDSHAKING_CONNECTIONS = 2_048;
+    private static final int MAX_WARNINGS_PER_TICK = 2;
+
+    /** The other half is for received frames and for the encrypted copies of the frames that are being written. */
+    private static final long MAX_UNSENT_BYTES = PlatformDependent.maxDirectMemory() / 2;
+
+    private final String peerName;
+    private final String processName;
+    private final NettyEventLoop loop;
+    private final TopologySource topologySource;
+    private final TlsIdentity identity;
+    private final TransportMetrics metrics;
+    private final Dialer dialer;
+    private final FrameCodec codec = new FrameCodec();
+    private final Map<String, Map<Lane, Link>> linksByPeer = new HashMap<>();
+    private final Set<Connection> connections = new HashSet<>();
+
+    /** Accepted connections that may not have authenticated yet, oldest first. */
+    private final LinkedHashSet<Connection> handshakingConnections = new LinkedHashSet<>();
+
+    private final ArrayDeque<Connection> flushQueue = new ArrayDeque<>();
+
+    private @Nullable Receiver receiver;
+    private volatile @Nullable Channel listener;
+    private long unsentBytes;
+    private int warningCount;
+    private boolean closed;
+
+    /**
+     * Creates a network that can dial at once.
+     *
+     * @param peerName the process name, followed by {@code #index} for one of a router's loops
+     */
+    public NettyNetwork(
+            String peerName,
+            NettyEventLoop loop,
+            TopologySource topologySource,
+            TlsIdentity identity,
+            MeterRegistry registry) {
+        this.peerName = peerName;
+        this.processName = Preamble.getProcessName(peerName);
+        this.loop = loop;
+        this.topologySource = topologySource;
+        this.identity = identity;
+        this.metrics = new TransportMetrics(registry);
+        this.dialer = new Dialer(loop);
+        loop.execute(this::runTick);
+    }
+
+    /** Accepts connections on {@code address}. It blocks, so it must not be called on the loop. */
+    public void listen(Address address) {
+        listener = NettyTransport.listen(loop.getNettyLoop(), address, this::accept);
+    }
+
+    @Override
+    public void setReceiver(Receiver receiver) {
+        this.receiver = receiver;
+    }
+
+    @Override
+    public void send(String peer, Envelope envelope) {
+        if (envelope.getSerializedSize() > MAX_MESSAGE_BYTES) {
+            metrics.recordDrop(DropReason.OVERSIZED);
+            logWarning("Dropped type=%s for peer=%s: its %d bytes exceed %d"
+                    .formatted(envelope.getMessageCase(), peer, envelope.getSerializedSize(), MAX_MESSAGE_BYTES));
+        } else if (peer.equals(peerName)) {
+            loop.execute(() -> deliver(peerName, processName, envelope));
+        } else {
+            getLink(peer, MessagePolicy.getLane(envelope)).send(envelope);
+        }
+    }
+
+    /** Keeps the lanes open that a failover needs at once. Replication is continuous, and so keeps its own open. */
+    @Override
+    public void keepConnected(String peer) {
+        Optional<ProcessSpec> target = getTopology().findProcess(peer);
+        if (target.isEmpty() || peer.equals(peerName)) {
+            return;
+        }
+        getLink(peer, Lane.CONTROL).keepConnected();
+        if (getTopology().getProcess(processName).kind() == ProcessKind.NODE
+                && target.get().kind() != ProcessKind.COORDINATOR) {
+            getLink(peer, Lane.BULK).keepConnected();
+        }
+    }
+
+    /** Writes what the sockets accept of the queued messages, and closes all sockets. It is called on the loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // On the loop, a close completes before it returns.
+    public void close() {
+        closed = true;
+        flushConnections();
+        List.copyOf(connections).forEach(connection -> connection.close(CloseReason.LOCAL));
+        dialer.close();
+        Channel listeningChannel = listener;
+        if (listeningChannel != null) {
+            listeningChannel.close();
+        }
+    }
+
+    private void accept(Channel channel) {
+        if (handshakingConnections.size() >= MAX_HANDSHAKING_CONNECTIONS) {
+            // Evicting the oldest, instead of refusing the newest, keeps idle sockets from locking peers out.
+            Connection oldest = handshakingConnections.removeFirst();
+            if (!oldest.isEstablished()) {
+                oldest.close(CloseReason.LOCAL);
+            }
+        }
+        Connection connection = addConnection(channel);
+        handshakingConnections.add(connection);
+        connection.startServer();
+    }
+
+    boolean isExpected(Preamble preamble) {
+        String sourceName = Preamble.getProcessName(preamble.sourcePeer());
+        return preamble.destination().equals(processName)
+                && getTopology()
+                        .findProcess(sourceName)
+                        .filter(source ->
+                                source.kind() == ProcessKind.ROUTER || sourceName.equals(preamble.sourcePeer()))
+                        .isPresent();
+    }
+
+    boolean canDial(String peer) {
+        return !closed && topologySource.findDialAddress(peer).isPresent();
+    }
+
+    /** Passes a connection that awaits its handshake to {@code onResult}, or null if the dial fails. */
+    @SuppressWarnings("FutureReturnValueIgnored") // As for close.
+    void dial(String peer, Consumer<@Nullable Connection> onResult) {
+        dialer.dial(topologySource.findDialAddress(peer).orElseThrow(), channel -> {
+            if (channel != null && closed) {
+                channel.close();
+            }
+            onResult.accept(channel == null || closed ? null : addConnection(channel));
+        });
+    }
+
+    private Connection addConnection(Channel channel) {
+        Connection connection = new Connection(this, channel);
+        connections.add(connection);
+        return connection;
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+        handshakingConnections.remove(connection);
+    }
+
+    Link getLink(String peer, Lane lane) {
+        Map<Lane, Link> links = linksByPeer.computeIfAbsent(peer, _ -> new EnumMap<>(Lane.class));
+        Link link = links.get(lane);
+        if (link == null) {
+            link = new Link(this, peer, lane);
+            links.put(lane, link);
+        }
+        return link;
+    }
+
+    void deliver(String peer, String senderName, Envelope envelope) {
+        Topology topology = getTopology();
+        ProcessSpec sender = topology.getProcess(senderName);
+        Receiver target = receiver;
+        if (!MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)) {
+            metrics.recordDrop(DropReason.UNAUTHORIZED);
+            logWarning("Dropped an unauthorized message: peer=%s type=%s shard=%s"
+                    .formatted(peer, envelope.getMessageCase(), Integer.toUnsignedString(envelope.getShard())));
+        } else if (target != null) {
+            metrics.recordReceivedMessage();
+            loop.runGuarded(() -> target.receive(peer, envelope));
+        }
+    }
+
+    /** Flushes {@code connection} after the ready sockets and the queued tasks, with all that they send. */
+    void requestFlush(Connection connection) {
+        if (flushQueue.isEmpty()) {
+            loop.execute(this::flushConnections);
+        }
+        flushQueue.add(connection);
+    }
+
+    private void flushConnections() {
+        while (!flushQueue.isEmpty()) {
+            flushQueue.remove().flush();
+        }
+    }
+
+    private void runTick() {
+        if (closed) {
+            return;
+        }
+        warningCount = 0;
+        handshakingConnections.removeIf(Connection::isEstablished);
+        List.copyOf(connections).forEach(Connection::handleTick);
+        linksByPeer.values().forEach(links -> links.values().forEach(Link::dropExpiredMessages));
+        loop.schedule(Connection.TICK_MS, this::runTick);
+    }
+
+    /** Logs at a bounded rate, because a peer decides how often the cause recurs. */
+    void logWarning(String message) {
+        if (warningCount++ < MAX_WARNINGS_PER_TICK) {
+            LOG.warn(message);
+        }
+    }
+
+    boolean isInOtherSite(String otherProcessName) {
+        Topology topology = getTopology();
+        return !topology.getProcess(otherProcessName)
+                .site()
+                .equals(topology.getProcess(processName).site());
+    }
+
+    boolean hasUnsentCapacity(int byteCount) {
+        return unsentBytes + byteCount <= MAX_UNSENT_BYTES;
+    }
+
+    void addUnsentBytes(int byteCount) {
+        unsentBytes += byteCount;
+    }
+
+    String getPeerName() {
+        return peerName;
+    }
+
+    Topology getTopology() {
+        return topologySource.getTopology();
+    }
+
+    NettyEventLoop getLoop() {
+        return loop;
+    }
+
+    TlsIdentity getIdentity() {
+        return identity;
+    }
+
+    FrameCodec getCodec() {
+        return codec;
+    }
+
+    TransportMetrics getMetrics() {
+        return metrics;
+    }
+}

@@ -1,0 +1,61 @@
+package dev.payoutdb.server.transport;
+
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.security.ProcessSecrets;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
+
+/** A process's certificate and trusted authority, for mutual TLS 1.3. All its event loops share one. */
+public final class TlsIdentity {
+    private static final String PROTOCOL = "TLSv1.3";
+
+    private final SslContext clientContext;
+    private final SslContext serverContext;
+
+    /** Uses BoringSSL where its native library loads, and otherwise the JDK. See journal/transport.md. */
+    public TlsIdentity(ProcessSecrets secrets) {
+        SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+        Path certificate = secrets.getCertificate();
+        Path key = secrets.getPrivateKey();
+        try {
+            clientContext = SslContextBuilder.forClient()
+                    .sslProvider(provider)
+                    .protocols(PROTOCOL)
+                    .keyManager(certificate.toFile(), key.toFile())
+                    .trustManager(secrets.getAuthorityCertificate().toFile())
+                    // A certificate names a process, not a host. Connection compares that name after the handshake.
+                    .endpointIdentificationAlgorithm(null)
+                    .build();
+            serverContext = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                    .sslProvider(provider)
+                    .protocols(PROTOCOL)
+                    .trustManager(secrets.getAuthorityCertificate().toFile())
+                    .clientAuth(ClientAuth.REQUIRE)
+                    .build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new ConfigurationException(
+                    "Cannot load the TLS files in %s: %s".formatted(secrets.directory(), e.getMessage()), e);
+        }
+    }
+
+    SslHandler createHandler(ByteBufAllocator allocator, boolean isClient) {
+        SslHandler handler = (isClient ? clientContext : serverContext).newHandler(allocator);
+        // Connection enforces the timeout, in ticks, so that a pause of this process does not count.
+        handler.setHandshakeTimeoutMillis(0);
+        return handler;
+    }
+
+    static X500Principal getPeerSubject(SslHandler handler) throws SSLPeerUnverifiedException {
+        return ((X509Certificate) handler.engine().getSession().getPeerCertificates()[0]).getSubjectX500Principal();
+    }
+}
