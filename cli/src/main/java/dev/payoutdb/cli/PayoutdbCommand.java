@@ -34,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ProcessCommand.GatewayCommand.class,
             ProcessCommand.RouterCommand.class,
             ProcessCommand.CoordinatorCommand.class,
+            CredentialCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class PayoutdbCommand {

@@ -26,11 +26,11 @@ final class ApiLimits {
 
     private ApiLimits() {}
 
-    static int getMaxConnectionCount() {
-        return (int) Math.min(50_000, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+    static int getMaxConnectionCount(long heapBytes) {
+        return (int) Math.min(50_000, heapBytes / HEAP_BYTES_PER_CONNECTION);
     }
 
-    static long getMaxBufferedBytes() {
-        return Runtime.getRuntime().maxMemory() / 4;
+    static long getMaxBufferedBytes(long heapBytes) {
+        return heapBytes / 4;
     }
 }

@@ -32,13 +32,21 @@ public final class ApiServer {
     private final Authenticator authenticator;
     private final StaticFiles staticFiles = new StaticFiles();
     private final IncidentIndex incidents = new IncidentIndex();
-    private final BufferBudget budget = new BufferBudget(ApiLimits.getMaxBufferedBytes());
+    private final BufferBudget budget;
+    private final int maxConnectionCount;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final long reloadTimerId;
 
     /** Creates the server, and throws if its credential file cannot be read. */
     public ApiServer(Vertx vertx, ApiConfig config, MeterRegistry metrics) throws IOException {
+        this(vertx, config, metrics, Runtime.getRuntime().maxMemory());
+    }
+
+    /** Creates a server whose connection limit and buffer budget fit into {@code heapBytes}. */
+    ApiServer(Vertx vertx, ApiConfig config, MeterRegistry metrics, long heapBytes) throws IOException {
+        this.budget = new BufferBudget(ApiLimits.getMaxBufferedBytes(heapBytes));
+        this.maxConnectionCount = ApiLimits.getMaxConnectionCount(heapBytes);
         this.vertx = vertx;
         this.config = config;
         Authenticator reloadedAuthenticator = new Authenticator(config.credentialFile());
@@ -56,7 +64,7 @@ public final class ApiServer {
 
     /** Serves connections with {@code router}. Call it on the Vert.x context whose thread runs the environment's loop. */
     public Future<Void> listen(Environment environment, Router router) {
-        ConnectionGuard connections = new ConnectionGuard(environment, connectionCount);
+        ConnectionGuard connections = new ConnectionGuard(environment, connectionCount, maxConnectionCount);
         Dispatcher dispatcher = new Dispatcher(
                 environment,
                 Routes.create(environment, router, incidents, staticFiles),

@@ -16,11 +16,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ConnectionGuard {
     private final EventLoop loop;
     private final AtomicInteger routerConnectionCount;
-    private final int maxConnectionCount = ApiLimits.getMaxConnectionCount();
+    private final int maxConnectionCount;
     private final Counter refusedConnections;
     private final Map<HttpConnection, Cancellable> authenticationTimeouts = new HashMap<>();
 
-    ConnectionGuard(Environment environment, AtomicInteger routerConnectionCount) {
+    ConnectionGuard(Environment environment, AtomicInteger routerConnectionCount, int maxConnectionCount) {
+        this.maxConnectionCount = maxConnectionCount;
         this.loop = environment.loop();
         this.routerConnectionCount = routerConnectionCount;
         this.refusedConnections = environment.metrics().counter("payoutdb.http.connections.refused");

@@ -51,6 +51,11 @@ public final class CredentialFile {
 
     /** Adds a credential, creating the file if necessary, and returns its bearer token, which is stored nowhere. */
     public String add(String name, Role role) throws IOException {
+        return addToAll(List.of(this), name, role);
+    }
+
+    /** Adds one credential to each of {@code files}, and returns its bearer token. */
+    public static String addToAll(List<CredentialFile> files, String name, Role role) throws IOException {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = "pdb_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
@@ -59,14 +64,17 @@ public final class CredentialFile {
                 role,
                 Hashing.sha256().hashString(token, StandardCharsets.US_ASCII).toString(),
                 Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
-        update(credentials -> {
-            checkArgument(
-                    credentials.stream().noneMatch(existing -> existing.name().equals(name)),
-                    "%s already has a credential with name=%s. Revoke it, or choose another name.",
-                    path,
-                    name);
-            credentials.add(credential);
-        });
+        for (CredentialFile file : files) {
+            file.update(credentials -> {
+                checkArgument(
+                        credentials.stream()
+                                .noneMatch(existing -> existing.name().equals(name)),
+                        "%s already has a credential with name=%s. Revoke it, or choose another name.",
+                        file.path,
+                        name);
+                credentials.add(credential);
+            });
+        }
         return token;
     }
 

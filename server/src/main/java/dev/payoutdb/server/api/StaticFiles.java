@@ -24,7 +24,25 @@ final class StaticFiles {
             "json", "application/json",
             "svg", "image/svg+xml",
             "yaml", "application/yaml");
-    private static final List<String> CONSOLE_FILES = List.of();
+    private static final List<String> CONSOLE_FILES = List.of(
+            "api.js",
+            "chart.js",
+            "components.js",
+            "console.css",
+            "dialog.js",
+            "dom.js",
+            "export.js",
+            "format.js",
+            "icon.svg",
+            "incident-model.js",
+            "incident-page.js",
+            "incident-steps.js",
+            "list-pages.js",
+            "main.js",
+            "overview-page.js",
+            "payout-dialogs.js",
+            "payout-table.js",
+            "store.js");
 
     private final Map<String, StaticFile> filesByPath = new HashMap<>();
 
@@ -32,6 +50,8 @@ final class StaticFiles {
 
     StaticFiles() throws IOException {
         filesByPath.put("/openapi.yaml", loadResource("openapi.yaml"));
+        filesByPath.put("/console", loadResource("console/index.html"));
+        filesByPath.put("/console/", loadResource("console/index.html"));
         for (String name : CONSOLE_FILES) {
             filesByPath.put("/console/" + name, loadResource("console/" + name));
         }

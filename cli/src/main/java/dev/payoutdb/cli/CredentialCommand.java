@@ -1,0 +1,108 @@
+package dev.payoutdb.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.server.api.Credential;
+import dev.payoutdb.server.api.CredentialFile;
+import dev.payoutdb.server.api.Role;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Manages the credentials of the HTTP API. */
+@Command(
+        name = "credential",
+        description = {
+            "Add, revoke or list the credentials of the HTTP API.",
+            "Each router has its own credential file, and applies a change to it within a second."
+        })
+final class CredentialCommand {
+    @Spec
+    private CommandSpec spec;
+
+    /** Selects the credential files. */
+    static final class Target {
+        @Option(names = "--dir", paramLabel = "D", description = "Every router of this local cluster.")
+        private @Nullable Path clusterDirectory;
+
+        @Option(names = "--secrets", paramLabel = "DIRECTORY", description = "Every router in this secrets directory.")
+        private @Nullable Path secretsDirectory;
+
+        @Option(names = "--file", paramLabel = "FILE", description = "One router's credentials.json.")
+        private @Nullable Path file;
+
+        List<CredentialFile> findFiles() throws IOException {
+            if (file != null) {
+                return List.of(new CredentialFile(file));
+            }
+            Path secrets =
+                    clusterDirectory == null ? requireNonNull(secretsDirectory) : clusterDirectory.resolve("secrets");
+            try (Stream<Path> processes = Files.list(secrets.resolve("processes"))) {
+                List<CredentialFile> files = processes
+                        .map(process -> process.resolve("credentials.json"))
+                        .filter(Files::exists)
+                        .sorted()
+                        .map(CredentialFile::new)
+                        .toList();
+                if (files.isEmpty()) {
+                    throw new CommandException(secrets + " has the secrets of no router.");
+                }
+                return files;
+            }
+        }
+    }
+
+    @Command(name = "add", description = "Add a credential, and print its token, which cannot be shown again.")
+    void addCredential(
+            @ArgGroup(multiplicity = "1") Target target,
+            @Parameters(paramLabel = "NAME", description = "Recorded with the credential's operator actions.")
+                    String name,
+            @Option(
+                            names = "--role",
+                            required = true,
+                            paramLabel = "ROLE",
+                            description = "client, auditor (read-only) or operator.")
+                    Role role)
+            throws IOException {
+        spec.commandLine().getOut().println(CredentialFile.addToAll(target.findFiles(), name, role));
+    }
+
+    @Command(name = "revoke", description = "Revoke a credential.")
+    void revokeCredential(@ArgGroup(multiplicity = "1") Target target, @Parameters(paramLabel = "NAME") String name)
+            throws IOException {
+        boolean found = false;
+        for (CredentialFile file : target.findFiles()) {
+            if (file.read().stream().anyMatch(credential -> credential.name().equals(name))) {
+                file.revoke(name);
+                spec.commandLine().getOut().printf("Revoked %s in %s%n", name, file.getPath());
+                found = true;
+            }
+        }
+        if (!found) {
+            throw new CommandException("There is no credential with name=" + name);
+        }
+    }
+
+    @Command(name = "list", description = "List the credentials of each file.")
+    void listCredentials(@ArgGroup(multiplicity = "1") Target target) throws IOException {
+        PrintWriter output = spec.commandLine().getOut();
+        for (CredentialFile file : target.findFiles()) {
+            output.println(file.getPath());
+            for (Credential credential : file.read()) {
+                output.printf(
+                        "  %-24s %-9s %s%n",
+                        credential.name(), credential.role().getLabel(), credential.createdAt());
+            }
+        }
+    }
+}

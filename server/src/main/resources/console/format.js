@@ -1,0 +1,45 @@
+// Formats numbers, money and times. Money is a BigInt of minor units, never a float.
+
+const fractionDigitsByCurrency = await (await fetch('/console/currencies.json')).json();
+
+export const formatCount = (count) => (count == null ? 'unknown' : count.toLocaleString('en-US'));
+export const formatNoun = (count, noun, plural = `${noun}s`) => `${formatCount(count)} ${count === 1 ? noun : plural}`;
+export const formatLabel = (label) => label.replace('sign_off', 'sign-off').replaceAll('_', ' ');
+export const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
+export const formatDateTime = (time) => `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
+export const formatTimeOfDay = (epochMs) => new Date(epochMs).toISOString().slice(11, 23);
+export const sumBy = (items, getValue) => items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+
+export function formatDuration(durationMs) {
+  if (durationMs == null) return 'unknown';
+  if (durationMs < 1000) return `${Math.round(durationMs)} ms`;
+  if (durationMs < 60_000) return `${(durationMs / 1000).toFixed(1)} s`;
+  const seconds = Math.floor(durationMs / 1000);
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
+}
+
+export function formatShards(shards) {
+  const listed = shards.slice(0, 8).join(', ') + (shards.length > 8 ? ` and ${shards.length - 8} more` : '');
+  return `${shards.length === 1 ? 'shard' : 'shards'} ${listed}`;
+}
+
+/** Returns an amount in major units, such as `2150.75`, or `2,150.75` if `grouped`. */
+export function formatDecimal(amountMinor, currency, grouped) {
+  const fractionDigits = fractionDigitsByCurrency[currency];
+  const unit = 10n ** BigInt(fractionDigits);
+  const whole = (BigInt(amountMinor) / unit).toLocaleString('en-US', { useGrouping: grouped });
+  const fraction = (BigInt(amountMinor) % unit).toString().padStart(fractionDigits, '0');
+  return fractionDigits === 0 ? whole : `${whole}.${fraction}`;
+}
+
+export const formatMoney = (amountMinor, currency) => `${formatDecimal(amountMinor, currency, true)} ${currency}`;
+
+/** Sums the API's totals to one text for each currency. It reads `amount`, because JSON.parse rounds `amount_minor`. */
+export function formatAmounts(totals) {
+  const sums = new Map();
+  for (const { currency, amount } of totals) {
+    sums.set(currency, (sums.get(currency) ?? 0n) + BigInt(amount.replace('.', '')));
+  }
+  return [...sums.keys()].sort().map((currency) => formatMoney(sums.get(currency), currency));
+}

@@ -1,0 +1,51 @@
+// Derives incidents from gap ledgers.
+
+import { sumBy } from './format.js';
+
+export const STATUSES = ['recovered', 'reconstructed', 'unresolved'];
+export const STATES = ['paid', 'declined', 'pending', 'uncertain', 'cancelled'];
+
+/** Returns the totals that match `filter`, whose `status` and `state` are optional. */
+export function filterTotals(totals, { status, state }) {
+  return totals.filter((total) => (!status || total.status === status) && (!state || total.state === state));
+}
+
+export const countPayouts = (totals, filter = {}) => sumBy(filterTotals(totals, filter), (total) => total.count);
+
+export const countOpenContradictions = (ledger) => ledger.contradiction_count - ledger.settled_contradiction_count;
+
+export function getLedgerState(ledger) {
+  if (ledger.signed_off) return 'signed_off';
+  if (ledger.reconciled_at === null) return 'reconciling';
+  return ledger.sign_off_blockers.length > 0 ? 'blocked' : 'awaiting_sign_off';
+}
+
+export function getStartTime(ledger) {
+  const { last_heartbeat_at, detected_at, epoch_taken_at, sealed_at } = ledger.timeline;
+  return last_heartbeat_at ?? detected_at ?? epoch_taken_at ?? sealed_at ?? ledger.promoted_at;
+}
+
+function createIncident(id, ledgers) {
+  const states = ledgers.map(getLedgerState);
+  const causes = new Set(ledgers.map((ledger) => ledger.cause));
+  return {
+    id,
+    ledgers,
+    shards: ledgers.map((ledger) => ledger.shard),
+    cause: causes.size === 1 ? ledgers[0].cause : 'failover',
+    complete: ledgers.every((ledger) => ledger.complete),
+    startTime: ledgers.map(getStartTime).filter(Boolean).sort()[0] ?? new Date().toISOString(),
+    state: ['blocked', 'awaiting_sign_off', 'reconciling', 'signed_off'].find((state) => states.includes(state)),
+    totals: ledgers.flatMap((ledger) => ledger.totals),
+  };
+}
+
+/** Returns the incidents, newest first. */
+export function groupIncidents(ledgers) {
+  return [...Map.groupBy(ledgers, (ledger) => ledger.incident_id)]
+    .map(([id, members]) => createIncident(id, members))
+    .sort((first, second) => second.startTime.localeCompare(first.startTime));
+}
+
+/** Links by a ledger, because an incident's ID changes if an earlier ledger of the event appears later. */
+export const getIncidentLink = (incident) => `#/incidents/${incident.ledgers[0].id}`;

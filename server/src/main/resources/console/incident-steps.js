@@ -1,0 +1,108 @@
+// What an operator must do about an incident, in order.
+
+import { postJson } from './api.js';
+import { createUserText } from './components.js';
+import { openActionDialog } from './dialog.js';
+import { html } from './dom.js';
+import { formatCount, formatNoun, formatShards, sumBy } from './format.js';
+import { countOpenContradictions, countPayouts, getLedgerState } from './incident-model.js';
+import { isOperator, store } from './store.js';
+
+/** Creates a button that performs `action` on every one of `ledgers`, and reports each failure. */
+function createLedgerButton(ledgers, action, label, ...description) {
+  async function submit({ reason }) {
+    const results = await Promise.allSettled(ledgers.map(({ id }) => postJson(`/v1/gap-ledgers/${id}/${action}`, { reason })));
+    const failures = results.flatMap((result, index) => (result.reason ? [`${ledgers[index].id}: ${result.reason.message}`] : []));
+    if (failures.length > 0) throw new Error(failures.join('\n'));
+  }
+  const title = `${label}: ${ledgers.length === 1 ? `ledger ${ledgers[0].id}` : formatNoun(ledgers.length, 'ledger')}`;
+  const openDialog = () => openActionDialog({ title, description, submitLabel: label, submit });
+  return html('button.primary', { disabled: !isOperator(), title: !isOperator() && 'Needs an operator credential', onclick: openDialog }, label);
+}
+
+function* listBlockerSteps(openLedgers) {
+  const unfenced = openLedgers.filter((ledger) => ledger.forced && !ledger.forced.fence_confirmed_by);
+  if (unfenced.length > 0) {
+    const text = 'Stop the old gateways or revoke their bank credentials, and have the bank confirm that it holds no '
+      + 'unprocessed request from them. A false confirmation can cause a double payment.';
+    const action = createLedgerButton(unfenced, 'confirm-fence', 'Confirm fence', html('p', text));
+    yield { tone: 'danger', title: 'Fence the old gateways', text, action };
+  }
+  const contradicted = openLedgers.filter((ledger) => countOpenContradictions(ledger) > 0);
+  if (contradicted.length > 0) {
+    const items = contradicted.flatMap((ledger) => ledger.contradictions).map(({ idempotency_key, source, explanation }) =>
+      html('li', html('strong', createUserText(idempotency_key)), ` (${source}): `, createUserText(explanation)));
+    yield {
+      tone: 'danger',
+      title: `Review ${formatNoun(sumBy(contradicted, countOpenContradictions), 'contradiction')}`,
+      text: 'Sources disagree about these payouts. That blocks sign-off until an operator settles it.',
+      action: createLedgerButton(contradicted, 'settle-contradictions', 'Settle', html('ul.contradictions', items)),
+    };
+  }
+  const waiting = openLedgers.filter((ledger) =>
+    ledger.sign_off_blockers.length > 0 && !unfenced.includes(ledger) && !contradicted.includes(ledger));
+  if (waiting.length > 0) {
+    const text = [...new Set(waiting.flatMap((ledger) => ledger.sign_off_blockers))].join(' ');
+    yield { tone: 'warning', title: `Wait for ${formatShards(waiting.map((ledger) => ledger.shard))}`, text };
+  }
+}
+
+function* listSignOffSteps(incident) {
+  const ready = incident.ledgers.filter((ledger) => getLedgerState(ledger) === 'awaiting_sign_off');
+  if (ready.length === 0) return;
+  const totals = ready.flatMap((ledger) => ledger.totals);
+  const sendCount = countPayouts(totals, { state: 'pending' }) - countPayouts(totals, { status: 'unresolved', state: 'pending' });
+  const shards = formatShards(ready.map((ledger) => ledger.shard));
+  const text = `Nothing goes to the bank from ${shards} until then. Sign-off resumes the outbox`
+    + `${sendCount > 0 ? `, which pays ${formatNoun(sendCount, 'payout')} of the gap proven unsent` : ''}.`
+    + ' Unresolved and uncertain payouts do not block it, and are not sent.';
+  const action = createLedgerButton(ready, 'sign-off', 'Sign off', html('p', text));
+  yield { tone: 'danger', title: `Sign off ${formatNoun(ready.length, 'ledger')} to resume paying`, text, action };
+}
+
+function* listFollowUpSteps(incident, showEntries) {
+  const createFilterButton = (filter) => html('button', { onclick: () => showEntries(filter) }, 'Show them');
+  const unresolvedFilter = { status: 'unresolved', state: 'pending' };
+  const unresolvedCount = countPayouts(incident.totals, unresolvedFilter);
+  if (unresolvedCount > 0) {
+    const text = 'Their bank details were lost. Run the same payroll again with the same keys: it pays these, and '
+      + 'replays the rest without paying twice.';
+    const title = `Resubmit ${formatNoun(unresolvedCount, 'unresolved payout')}`;
+    yield { tone: 'warning', title, text, action: createFilterButton(unresolvedFilter) };
+  }
+  const uncertainCount = countPayouts(incident.totals, { state: 'uncertain' });
+  if (uncertainCount > 0) {
+    const text = "A late receipt settles them without you. Otherwise resolve each with the bank's confirmation.";
+    const title = `Ask the bank about ${formatNoun(uncertainCount, 'uncertain payout')}`;
+    yield { tone: 'warning', title, text, action: createFilterButton({ state: 'uncertain' }) };
+  }
+  const shardUncertainCount = sumBy(incident.shards, (shard) => store.shards?.[shard].uncertain_count);
+  if (shardUncertainCount > uncertainCount) {
+    const title = `These shards have ${formatNoun(shardUncertainCount - uncertainCount, 'uncertain payout')} outside this gap`;
+    yield { tone: 'warning', title, action: html('a.button', { href: '#/uncertain' }, 'Review') };
+  }
+  const mismatchCount = sumBy(incident.ledgers, (ledger) => ledger.comparison?.mismatch_count);
+  if (mismatchCount > 0) {
+    const text = "The background comparison with the bank's receipt log found them. Run payoutdb audit to list them.";
+    yield { tone: 'danger', title: `Investigate ${formatNoun(mismatchCount, 'mismatch', 'mismatches')} with the bank`, text };
+  }
+  for (const ledger of incident.ledgers.filter(({ complete }) => !complete)) {
+    const text = `Acknowledged payouts after position ${formatCount(ledger.unknown_range.after_position)} that never `
+      + 'reached the bank may be missing. Resubmit every recent payroll with the same keys.';
+    yield { tone: 'danger', title: `Ledger ${ledger.id} is incomplete, because its failover was forced`, text };
+  }
+}
+
+/** Returns the notices of `incident`. `showEntries(filter)` applies a filter to the page's table. */
+export function listSteps(incident, showEntries) {
+  const steps = [
+    ...listBlockerSteps(incident.ledgers.filter((ledger) => !ledger.signed_off)),
+    ...listSignOffSteps(incident),
+    ...listFollowUpSteps(incident, showEntries),
+  ];
+  const pendingCount = countPayouts(incident.totals, { state: 'pending' });
+  const text = pendingCount > 0
+    ? `${formatNoun(pendingCount, 'payout')} of the gap will go to the bank with the outbox.`
+    : 'Every ledger is signed off, and every payout of the gap has a final state.';
+  return steps.length > 0 ? steps : [{ tone: 'good', title: 'Nothing to do', text }];
+}

@@ -1,0 +1,91 @@
+// One payout's evidence, and its resolution.
+
+import { ApiError, postJson } from './api.js';
+import { createBadge, createFacts, createUserText } from './components.js';
+import { createCloseButton, createTextField, openActionDialog, openDialog } from './dialog.js';
+import { html } from './dom.js';
+import { formatCount, formatDateTime, formatMoney } from './format.js';
+
+const STATE_EXPLANATIONS = {
+  pending: 'No send is known.',
+  uncertain: 'It may have reached the bank. It is never sent again on a guess.',
+  paid: 'The bank paid it.',
+  declined: 'The bank declined it.',
+  cancelled: 'An operator closed it as not paid.',
+};
+const STATUS_EXPLANATIONS = {
+  recovered: 'The original request was found, and matches the witnessed hash.',
+  reconstructed: "The request was rebuilt from the bank's receipt, and matches the witnessed hash.",
+  unresolved: 'The witnesses hold its key, account and amount, but no source has the request.',
+};
+
+export function isResolvable(payout) {
+  return payout.state === 'uncertain' || (payout.state === 'pending' && payout.gap?.status === 'unresolved');
+}
+
+function listIdentityFacts(payout) {
+  return [
+    ['Key', createUserText(payout.idempotency_key)],
+    ['Account', createUserText(payout.account_id)],
+    ['Amount', formatMoney(payout.amount_minor, payout.currency)],
+  ];
+}
+
+export function openEvidenceDialog(payout) {
+  const { commit, destination, gap, resolution } = payout;
+  const joinUserTexts = (...texts) => texts.map((text) => html('div', createUserText(text)));
+  openDialog(
+    'Evidence',
+    createFacts([
+      ...listIdentityFacts(payout),
+      ['Bank state', [createBadge(payout.state), STATE_EXPLANATIONS[payout.state]]],
+      ['Receipt', createUserText(payout.receipt_id ?? 'none')],
+      ['Late receipt', payout.late_receipt && "A receipt contradicts the operator's resolution."],
+      ['Gap status', gap ? [createBadge(gap.status), STATUS_EXPLANATIONS[gap.status]] : 'In no gap ledger'],
+      ['Ledgers', gap?.ledger_ids.join(', ')],
+      ['Found at', gap?.sources.join(', ') || null],
+      ['Original commit', `shard ${commit.shard}, epoch ${commit.epoch}, position ${formatCount(commit.position)}`],
+      ['Destination', destination ? joinUserTexts(destination.holder_name, `${destination.routing_number} ${destination.account_number}`) : 'unknown'],
+      ['Reference', payout.reference && createUserText(payout.reference)],
+      ['Metadata', payout.metadata && joinUserTexts(...Object.entries(payout.metadata).map((entry) => entry.join(': ')))],
+      ['Replaces', payout.replaces && createUserText(payout.replaces)],
+      ['Replaced by', payout.replaced_by && createUserText(payout.replaced_by)],
+      ['Resolved by', resolution && joinUserTexts(resolution.actor, resolution.reason, resolution.bank_confirmation)],
+      ['Created', formatDateTime(payout.created_at)],
+      ['Updated', `${formatDateTime(payout.updated_at)}, version ${payout.version}`],
+    ]),
+    html('footer', createCloseButton('Close')),
+  );
+}
+
+export function openResolveDialog(payout, onResolved) {
+  const stateField = html(
+    'label',
+    'What the bank confirmed',
+    html(
+      'select',
+      { name: 'state', required: true },
+      html('option', { value: '' }, 'Choose…'),
+      html('option', { value: 'paid' }, 'Paid'),
+      html('option', { value: 'declined' }, 'Declined'),
+      html('option', { value: 'cancelled' }, 'Never received, and will not be paid: cancel it'),
+    ),
+  );
+  openActionDialog({
+    title: 'Resolve payout',
+    description: [
+      createFacts(listIdentityFacts(payout)),
+      html('p', 'This is final. To pay a cancelled payout, submit a new key that names this one in "replaces".'),
+    ],
+    fields: [stateField, createTextField('bank_confirmation', "The bank's confirmation, such as a case number")],
+    submitLabel: 'Resolve',
+    async submit({ state, bank_confirmation, reason }) {
+      const { idempotency_key, account_id, version } = payout;
+      // The key goes in a body, because a browser would normalize the keys "." and ".." out of a path.
+      const resolutions = [{ idempotency_key, account_id, expected_version: version, state, bank_confirmation }];
+      const [result] = (await postJson('/v1/payout-resolutions', { reason, resolutions })).results;
+      if (result.error) throw new ApiError(result.error);
+      onResolved(result.payout);
+    },
+  });
+}
