@@ -15,6 +15,7 @@ import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.shard.ChunkPages;
+import dev.payoutdb.server.shard.LogSummaries;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.function.Consumer;
@@ -138,16 +139,24 @@ final class WitnessShard {
             completedHeartbeat = append.getCompletedHeartbeat();
             recordHeartbeat();
         }
-        if (append.getForcedEpoch() > metadata.getForcedEpoch()) {
-            discardLog(append.getForcedEpoch());
-        }
         LogPoint previous = append.getPrevious();
-        if (!hasRecord(previous.getEpoch(), previous.getPosition())) {
+        // After a forced failover, even the trimmed records may belong to a history that was abandoned.
+        boolean predatesForcedEpoch = append.getForcedEpoch() > metadata.getForcedEpoch();
+        if (predatesForcedEpoch && metadata.getAdmittedOnce()) {
+            readmitted = false;
+            saveMetadata(metadata.toBuilder().setAdmittedOnce(false));
+        }
+        if (predatesForcedEpoch
+                ? !LogSummaries.contains(log.getSummary(), previous)
+                : !hasRecord(previous.getEpoch(), previous.getPosition())) {
             if (!append.getResetToPrevious()) {
                 reply.setLog(log.getSummary());
                 return Result.LOG_MISMATCH;
             }
             log.reset(previous);
+        }
+        if (predatesForcedEpoch) {
+            saveMetadata(metadata.toBuilder().setForcedEpoch(append.getForcedEpoch()));
         }
         long trimPosition = Math.min(append.getTrimPosition(), previous.getPosition());
         if (trimPosition > log.getBase().getPosition()) {
@@ -168,15 +177,6 @@ final class WitnessShard {
             }
         }
         return Result.ACCEPTED;
-    }
-
-    /** Drops a log that may continue a history which the forced failover abandoned. */
-    private void discardLog(long forcedEpoch) {
-        readmitted = false;
-        saveMetadata(metadata.toBuilder().setAdmittedOnce(false));
-        log.archiveAfter(log.getBase().getPosition());
-        log.reset(LogPoint.getDefaultInstance());
-        saveMetadata(metadata.toBuilder().setForcedEpoch(forcedEpoch));
     }
 
     /** Returns whether the log has that record. Trimmed records are committed, so every primary has the same ones. */
