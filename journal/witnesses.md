@@ -1,0 +1,44 @@
+# Witnesses: what leaves the region before an acknowledgement
+
+## Problem
+
+The standby is asynchronous. A payout that was acknowledged, but neither replicated nor sent, exists only on the
+primary's disk. If that disk is lost, no algorithm can name it. The ledger has to be exact by key, so something must
+survive elsewhere before the acknowledgement.
+
+## Options
+
+| Option | Acknowledgement waits for | After the primary's region is lost |
+|---|---|---|
+| Plain asynchronous standby | The local fsync | Only payouts with a receipt can be listed |
+| Synchronous standby | 70 ms for each of the two commits, and stops when the standby stalls | Nothing is lost |
+| Three witnesses in the primary's region | A local round trip | Needs a forced failover; the ledger is incomplete |
+| **Three witnesses in three sites** | 12 ms for each of the two commits | Every key, account and amount is listed |
+
+The last is the default. The third is supported. Measurements are in `witness-placement.md`.
+
+## Decisions inside the design
+
+- **The chunk is the unit of the log.** A group commit forms one chunk, which is never split. Witnesses store it without
+  parsing, stripping bodies is clearing one field, and every comparison of logs happens on chunk boundaries. The
+  alternative, a message for each record, would have had the three witnesses parse and re-encode every record.
+- **A body is the whole canonical request**, and the hash covers exactly those bytes. It repeats key, account and amount,
+  about 50 bytes. In return a body describes itself: recovery reads bodies without evidence, checks one with a single
+  SHA-256, and hands it to the gateway unchanged.
+- **Every node drops the gap's bodies at the epoch start**, even one that had the original records. Otherwise a replica
+  that was ahead would show `recovered` where the new primary shows `unresolved`. The first draft deleted those bodies.
+  That would have destroyed the last copy on a replica that had loaded a snapshot and so has no log for them. They are now
+  kept in `withheld_body`, which is offered to reconciliation and never shown.
+- **Recovered bodies are written to the log again**, one record each. Declaring a whole range recovered would save that
+  write, but a follower that had copied the same range without bodies from an earlier candidate would then believe that
+  it had them.
+- **A source may not trim until it has been searched.** The primary sends each witness its own trim position, held below
+  any ledger that still needs bodies from it. Holding all trimming while any entry is unresolved was rejected: one entry
+  that nobody resubmits would fill the witnesses.
+- **A follower keeps an uncommitted chunk that the primary confirms**, in place of cutting its whole tail first. A revived
+  primary's tail may be the last copy of those bodies.
+- **A forced epoch is recorded at the coordinator and at each witness.** Otherwise two witnesses that were only cut off
+  could later form a seal quorum for the abandoned history. The first version made a witness discard its log on learning
+  of a forced epoch, which threw away bodies before they were searched. It now keeps a log that matches.
+- **Followers pull.** The server keeps no stream state, and a candidate can catch up from any peer with the same code.
+  The cost is half a round trip more lag.
