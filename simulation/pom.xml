@@ -16,5 +16,9 @@
       <groupId>dev.payoutdb</groupId>
       <artifactId>payoutdb-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

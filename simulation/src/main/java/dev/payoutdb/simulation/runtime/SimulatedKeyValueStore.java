@@ -6,7 +6,6 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -93,14 +92,15 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     /** Returns what a snapshot of the volume would hold now. */
     public SimulatedKeyValueStore copyDurable() {
-        SimulatedKeyValueStore copy = new SimulatedKeyValueStore(random, faults);
-        copy.rows.putAll(rows);
+        SimulatedKeyValueStore copy = copyVisible();
         copy.revertWrites(undoLog);
         return copy;
     }
 
-    public NavigableMap<byte[], byte[]> getRows() {
-        return Collections.unmodifiableNavigableMap(rows);
+    public SimulatedKeyValueStore copyVisible() {
+        SimulatedKeyValueStore copy = new SimulatedKeyValueStore(random, faults);
+        copy.rows.putAll(rows);
+        return copy;
     }
 
     public int getOpenSnapshotCount() {

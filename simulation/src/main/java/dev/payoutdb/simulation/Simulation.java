@@ -1,0 +1,224 @@
+package dev.payoutdb.simulation;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.audit.FinalAudit;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.faults.RandomFaults;
+import dev.payoutdb.simulation.history.LedgerModel;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Scheduler;
+import dev.payoutdb.simulation.runtime.SeededRandom;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.runtime.Trace;
+import dev.payoutdb.simulation.runtime.Violation;
+import dev.payoutdb.simulation.runtime.World;
+import dev.payoutdb.simulation.workload.Clients;
+import dev.payoutdb.simulation.workload.Operator;
+import dev.payoutdb.simulation.workload.OperatorRoutine;
+import dev.payoutdb.simulation.workload.RandomWorkload;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run, determined by its seed: a random cluster, traffic under random faults, and then the final audit. */
+public final class Simulation {
+    private static final long MIN_FAULT_PHASE_MS = 5_000;
+    private static final long MAX_FAULT_PHASE_MS = 20_000;
+    private static final long STEP_TIMEOUT_MS = 60_000;
+    private static final long RETRY_INTERVAL_MS = 3_000;
+
+    private final Mode mode;
+    private final SeededRandom random;
+    private final SimulatedCluster cluster;
+    private final Operator operator;
+    private final RandomWorkload workload;
+    private final OperatorRoutine routine;
+    private final RandomFaults faults;
+    private final FinalAudit audit;
+
+    /** What a run adds to the random faults. The seed's last decimal digit selects it. */
+    public enum Mode {
+        STANDARD,
+        /** The provider's contract bounds a request's lifetime, so no payout may stay uncertain. */
+        PROVIDER_BOUND,
+        /** At the end, one site is destroyed for good under load. */
+        SITE_LOSS,
+        /** All witnesses are in east. East is lost, and an operator forces a failover. */
+        FORCED_FAILOVER;
+
+        public static Mode forSeed(long seed) {
+            return switch (Math.floorMod(seed, 10)) {
+                case 7 -> PROVIDER_BOUND;
+                case 8 -> SITE_LOSS;
+                case 9 -> FORCED_FAILOVER;
+                default -> STANDARD;
+            };
+        }
+    }
+
+    /**
+     * The result of one run.
+     *
+     * @param violation null if every check passed
+     */
+    public record Outcome(
+            long seed, @Nullable Violation violation, long simulatedMs, long eventCount, Map<String, Long> coverage) {}
+
+    private Simulation(World world, Mode mode) {
+        this.mode = mode;
+        random = world.random().split();
+        ClusterConfig config = ClusterConfig.drawRandom(random);
+        if (mode == Mode.PROVIDER_BOUND) {
+            config.set(Setting.PROVIDER_REQUEST_BOUND_MS, RandomFaults.PROVIDER_BOUND_MS);
+        } else if (mode == Mode.FORCED_FAILOVER) {
+            config.setOneRegionWitnesses();
+        }
+        cluster = new SimulatedCluster(world, config);
+        Clients clients = new Clients(cluster);
+        operator = new Operator(cluster);
+        workload = new RandomWorkload(clients);
+        routine = new OperatorRoutine(operator, clients);
+        faults = new RandomFaults(cluster, operator);
+        audit = new FinalAudit(cluster, clients, operator);
+    }
+
+    public static Outcome runSeed(long seed) {
+        return runSeed(seed, Trace.Level.OFF, _ -> {});
+    }
+
+    public static Outcome runSeed(long seed, Trace.Level traceLevel, Consumer<String> traceOutput) {
+        World world = World.create(seed, traceLevel, traceOutput);
+        Violation violation = null;
+        try {
+            new Simulation(world, Mode.forSeed(seed)).run();
+        } catch (Violation e) {
+            violation = e;
+        } catch (RuntimeException e) {
+            violation = new Violation("harness-exception", e.toString(), e);
+        }
+        Scheduler scheduler = world.scheduler();
+        return new Outcome(
+                seed,
+                violation,
+                scheduler.getNowMs(),
+                scheduler.getEventCount(),
+                world.trace().getCoverage());
+    }
+
+    private void run() {
+        cluster.healAll();
+        routine.setResolving(random.drawChance(0.3));
+        routine.start();
+        workload.start();
+        if (random.drawChance(0.9)) {
+            cluster.runFor(random.nextLong(1_000, 2_000));
+        }
+        runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS, MAX_FAULT_PHASE_MS));
+        if (mode == Mode.SITE_LOSS) {
+            destroySite();
+        } else if (mode == Mode.FORCED_FAILOVER) {
+            forceFailover();
+        }
+        workload.stop();
+        routine.setResolving(false);
+        audit.verifyShardsPay();
+        audit.verifyConvergence();
+    }
+
+    private void runFaultPhase(long durationMs) {
+        faults.start();
+        cluster.runFor(durationMs);
+        faults.stop();
+        cluster.healAll();
+    }
+
+    /** Lets the cluster regain full redundancy, and then builds up a gap under traffic. Returns the stall. */
+    private PacketFilter prepareGap() {
+        workload.stop();
+        routine.setResolving(false);
+        audit.verifyShardsPay();
+        audit.verifyConvergence();
+        workload.start();
+        boolean stallsAll = random.nextBoolean();
+        PacketFilter stall = cluster.getNetwork()
+                .dropPackets(packet -> packet.isReplication()
+                        && (stallsAll
+                                || cluster.getMachine(packet.destination()).getSite() == Site.WEST));
+        cluster.runFor(random.drawLogUniform(50, 3_000));
+        return stall;
+    }
+
+    private void destroySite() {
+        PacketFilter stall = prepareGap();
+        Site site =
+                random.drawChance(0.7) ? cluster.getPrimary(0).getSite() : random.drawElement(List.of(Site.values()));
+        cluster.getWorld().trace().recordEvent("fault.site-lost-for-good", site);
+        cluster.getMachines(site).forEach(Machine::destroy);
+        stall.remove();
+        cluster.runFor(random.nextLong(4_000));
+    }
+
+    private void forceFailover() {
+        PacketFilter stall = prepareGap();
+        List<Machine> east = cluster.getMachines(Site.EAST);
+        boolean keepsDisks = random.nextBoolean();
+        east.forEach(keepsDisks ? Machine::cutPower : Machine::destroy);
+        stall.remove();
+        cluster.runFor(random.nextLong(3_000));
+        for (int shard : cluster.getShards()) {
+            List<Machine> candidates =
+                    cluster.getNodes(shard).stream().filter(Machine::isRunning).toList();
+            repeatUntil(
+                    "a forced epoch starts",
+                    () -> findForcedLedger(shard).isPresent(),
+                    () -> operator.forceFailover(random.drawElement(candidates), ClusterConfig.SPARE_WITNESS_GROUP));
+        }
+        if (random.nextBoolean()) {
+            runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));
+        }
+        confirmFences();
+        if (random.nextBoolean()) {
+            cluster.healAll();
+        }
+    }
+
+    /** Does what the operator's confirmation states: no old gateway runs, and the bank holds no request. */
+    private void confirmFences() {
+        for (Machine gateway : cluster.getMachines(ProcessKind.GATEWAY)) {
+            if (gateway.isRunning()) {
+                gateway.crash();
+                gateway.start();
+            }
+        }
+        cluster.runUntil("the bank has logged every held request", STEP_TIMEOUT_MS, cluster.getBank()::isSettled);
+        for (int shard : cluster.getShards()) {
+            LedgerModel ledger = findForcedLedger(shard).orElseThrow();
+            repeatUntil(
+                    "the fence is confirmed",
+                    ledger::isFenceConfirmed,
+                    () -> operator.confirmFence(shard, ledger.getEpoch()));
+        }
+    }
+
+    private Optional<LedgerModel> findForcedLedger(int shard) {
+        return cluster.getModel(shard).getLedgers().descendingMap().values().stream()
+                .filter(LedgerModel::isForced)
+                .findFirst();
+    }
+
+    private void repeatUntil(String description, BooleanSupplier condition, Runnable request) {
+        for (long elapsedMs = 0; !condition.getAsBoolean(); elapsedMs += RETRY_INTERVAL_MS) {
+            verify(elapsedMs < STEP_TIMEOUT_MS, "no-progress", "Not within %s ms: %s", STEP_TIMEOUT_MS, description);
+            request.run();
+            cluster.tryRunUntil(condition, RETRY_INTERVAL_MS);
+        }
+    }
+}

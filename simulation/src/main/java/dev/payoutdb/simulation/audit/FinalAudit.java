@@ -1,0 +1,105 @@
+package dev.payoutdb.simulation.audit;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.runtime.Trace;
+import dev.payoutdb.simulation.runtime.Violation;
+import dev.payoutdb.simulation.workload.Clients;
+import dev.payoutdb.simulation.workload.Operator;
+import dev.payoutdb.simulation.workload.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks what must hold once faults and traffic have stopped. */
+public final class FinalAudit {
+    private static final long RECOVERY_TIMEOUT_MS = 60_000;
+    private static final long CONVERGENCE_TIMEOUT_MS = 120_000;
+    private static final long WRITE_TIMEOUT_MS = 30_000;
+    private static final long RETRY_INTERVAL_MS = 1_000;
+
+    private final SimulatedCluster cluster;
+    private final Clients clients;
+    private final Operator operator;
+
+    public FinalAudit(SimulatedCluster cluster, Clients clients, Operator operator) {
+        this.cluster = cluster;
+        this.clients = clients;
+        this.operator = operator;
+    }
+
+    /** Verifies that every shard accepts a new payout, and that the bank receives it. */
+    public void verifyShardsPay() {
+        long deadlineMs = getNowMs() + RECOVERY_TIMEOUT_MS;
+        List<PayoutRequest> requests = new ArrayList<>();
+        cluster.getShards().forEach(shard -> requests.add(clients.createRequest(shard, shard)));
+        Session session =
+                clients.createSession(cluster.getMachine("router-west").isRunning() ? Site.WEST : Site.EAST);
+        while (!requests.stream()
+                .allMatch(request -> clients.getWrites().isAcknowledged(request.getIdempotencyKey()))) {
+            verify(
+                    getNowMs() < deadlineMs,
+                    "shard-refuses-writes",
+                    "Not acknowledged within %s ms",
+                    RECOVERY_TIMEOUT_MS);
+            cluster.<List<Result<WrittenPayout>>>awaitResult(
+                    WRITE_TIMEOUT_MS, onResults -> session.writePayouts(requests, onResults));
+            cluster.runFor(RETRY_INTERVAL_MS / 10);
+        }
+        verify(
+                cluster.tryRunUntil(
+                        () -> requests.stream()
+                                .allMatch(
+                                        request -> cluster.getBank().findReceipt(request.getIdempotencyKey()) != null),
+                        RECOVERY_TIMEOUT_MS),
+                "shard-does-not-pay",
+                "The bank lacks one of %s",
+                requests.stream().map(PayoutRequest::getIdempotencyKey).toList());
+    }
+
+    /** Waits until all shards pass the audits of payouts, ledgers and replicas, and returns their listings. */
+    public List<ShardListing> verifyConvergence() {
+        long deadlineMs = getNowMs() + CONVERGENCE_TIMEOUT_MS;
+        cluster.runUntil(
+                "the bank has logged every held request", CONVERGENCE_TIMEOUT_MS, cluster.getBank()::isSettled);
+        List<ShardListing> listings = new ArrayList<>();
+        for (int shard : cluster.getShards()) {
+            listings.add(awaitShard(shard, deadlineMs));
+        }
+        return listings;
+    }
+
+    private ShardListing awaitShard(int shard, long deadlineMs) {
+        for (long delayMs = RETRY_INTERVAL_MS; ; delayMs += delayMs / 2) {
+            Optional<ShardListing> listing = ShardListing.read(cluster, operator, shard);
+            // No simulated time passes in this block, so it catches no violation of a rule that holds at every step.
+            try {
+                verify(listing.isPresent(), "listing-refused", "shard=%s does not list its payouts", shard);
+                new PayoutAudit(
+                                cluster,
+                                clients.getWrites(),
+                                shard,
+                                listing.orElseThrow().payouts())
+                        .verifyPayouts();
+                LedgerAudit.verifyLedgers(cluster.getModel(shard), listing.orElseThrow());
+                ReplicaAudit.verifyReplicas(cluster, shard, listing.orElseThrow());
+                return listing.orElseThrow();
+            } catch (Violation violation) {
+                if (getNowMs() >= deadlineMs) {
+                    throw violation;
+                }
+                cluster.getWorld().trace().write(Trace.Level.EVENTS, "not converged yet:", violation.getMessage());
+            }
+            cluster.runFor(delayMs);
+        }
+    }
+
+    private long getNowMs() {
+        return cluster.getWorld().scheduler().getNowMs();
+    }
+}

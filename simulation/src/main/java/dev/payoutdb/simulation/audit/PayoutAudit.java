@@ -1,0 +1,163 @@
+package dev.payoutdb.simulation.audit;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.history.CommittedRecord;
+import dev.payoutdb.simulation.history.KnownChunk;
+import dev.payoutdb.simulation.history.LogModel;
+import dev.payoutdb.simulation.history.PayoutModel;
+import dev.payoutdb.simulation.runtime.Violation;
+import dev.payoutdb.simulation.workload.WriteHistory;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a quiescent shard's payouts with the clients' history, the committed log and the bank's receipts. */
+final class PayoutAudit {
+    private final SimulatedCluster cluster;
+    private final WriteHistory writes;
+    private final int shard;
+    private final LogModel model;
+    private final Map<String, StoredPayout> listed = new LinkedHashMap<>();
+
+    PayoutAudit(SimulatedCluster cluster, WriteHistory writes, int shard, List<StoredPayout> payouts) {
+        this.cluster = cluster;
+        this.writes = writes;
+        this.shard = shard;
+        model = cluster.getModel(shard);
+        for (StoredPayout payout : payouts) {
+            verify(listed.put(payout.getEvidence().getIdempotencyKey(), payout) == null, "listed-twice", "%s", payout);
+        }
+    }
+
+    void verifyPayouts() {
+        for (PayoutRequest request : writes.getAcknowledgedRequests()) {
+            String key = request.getIdempotencyKey();
+            if (isOwnAccount(request.getAccountId()) && !cluster.getMonitor().isDiscarded(key)) {
+                StoredPayout payout = listed.get(key);
+                verify(
+                        payout != null
+                                && payout.getEvidence()
+                                        .getRequestHash()
+                                        .equals(RequestHash.compute(request.toByteString())),
+                        "acknowledged-payout-missing",
+                        "key=%s is listed as %s",
+                        key,
+                        payout);
+            }
+        }
+        for (Receipt receipt : cluster.getBank().getReceipts()) {
+            String key = receipt.getIdempotencyKey();
+            verify(cluster.getMonitor().findPayout(key) != null, "receipt-without-payout", "key=%s", key);
+        }
+        verify(
+                listed.size() == model.getPayouts().size(),
+                "listing-incomplete",
+                "shard=%s lists %s of %s payouts",
+                shard,
+                listed.size(),
+                model.getPayouts().size());
+        listed.values().forEach(this::verifyPayout);
+    }
+
+    private void verifyPayout(StoredPayout payout) {
+        String key = payout.getEvidence().getIdempotencyKey();
+        PayoutModel logged = requireNonNull(model.findPayout(key), key);
+        Receipt receipt = cluster.getBank().findReceipt(key);
+        int claimShard = cluster.getTopology().getShardMap().getClaimShard(key);
+        verify(
+                payout.getEvidence()
+                        .getAccountId()
+                        .equals(cluster.getModel(claimShard).findClaim(key)),
+                "payout-without-claim",
+                "%s",
+                payout);
+        if (payout.getGapStatus() == GapStatus.UNRESOLVED) {
+            verifyBodyIsLost(payout, logged, receipt);
+        } else {
+            verify(
+                    RequestHash.compute(payout.getBody())
+                            .equals(payout.getEvidence().getRequestHash()),
+                    "payout-without-body",
+                    "%s",
+                    payout);
+        }
+        if (receipt == null) {
+            verifyUnsentPayout(payout, logged);
+        } else if (receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
+            verify(
+                    payout.getState() == (receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID)
+                            && payout.getReceiptId().equals(receipt.getReceiptId()),
+                    "receipt-not-recorded",
+                    "The bank has receipt=%s for %s",
+                    receipt.getReceiptId(),
+                    payout);
+        } else {
+            verify(cluster.getMonitor().isDiscarded(key), "other-payout-paid", "%s", payout);
+        }
+    }
+
+    private void verifyUnsentPayout(StoredPayout payout, PayoutModel logged) {
+        switch (payout.getState()) {
+            case PENDING -> verify(payout.getGapStatus() == GapStatus.UNRESOLVED, "payout-not-sent", "%s", payout);
+            case UNCERTAIN -> verify(isUncertaintyExplained(logged), "uncertain-without-cause", "%s", payout);
+            case CANCELLED ->
+                verify(
+                        payout.hasResolvedBy()
+                                || !payout.getEvidence().getReplaces().isEmpty(),
+                        "cancelled-without-operator",
+                        "%s",
+                        payout);
+            default -> throw new Violation("paid-without-receipt", payout.toString());
+        }
+        cluster.getWorld().trace().countPath("final." + payout.getState().name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Only a lost request, or a gateway that crashed after it pulled, may leave a payout uncertain. */
+    private boolean isUncertaintyExplained(PayoutModel logged) {
+        CommittedRecord batch = logged.getLastBatch();
+        if (batch == null || cluster.getTopology().getSetting(Setting.PROVIDER_REQUEST_BOUND_MS) > 0) {
+            return false;
+        }
+        OutboxBatch content = batch.content().getBatch();
+        return cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
+                || cluster.getMachine(content.getGateway()).getLastUncleanStopNanos()
+                        >= cluster.getMonitor()
+                                .getFirstPullNanos(content.getPull().getGatewayIncarnation());
+    }
+
+    private void verifyBodyIsLost(StoredPayout payout, PayoutModel logged, @Nullable Receipt receipt) {
+        verify(
+                receipt == null
+                        || !receipt.getRequestHash().equals(payout.getEvidence().getRequestHash()),
+                "unresolved-with-receipt",
+                "%s",
+                payout);
+        for (KnownChunk.DiskId holder : logged.getCreation().chunk().getBodyHolders()) {
+            Machine machine = cluster.getMachine(holder.processName());
+            verify(
+                    !machine.isRunning() || !machine.getDiskId().equals(holder),
+                    "unresolved-with-body",
+                    "%s fsynced the body of %s, and has lost no data since",
+                    holder.processName(),
+                    payout);
+        }
+    }
+
+    private boolean isOwnAccount(String accountId) {
+        return cluster.getTopology().getShardMap().getAccountShard(accountId) == shard;
+    }
+}

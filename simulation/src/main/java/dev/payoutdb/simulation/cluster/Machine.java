@@ -1,0 +1,268 @@
+package dev.payoutdb.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.coordinator.Coordinator;
+import dev.payoutdb.server.gateway.Gateway;
+import dev.payoutdb.server.node.Node;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.witness.Witness;
+import dev.payoutdb.simulation.external.SimulatedEnsemble;
+import dev.payoutdb.simulation.history.KnownChunk;
+import dev.payoutdb.simulation.runtime.PowerCut;
+import dev.payoutdb.simulation.runtime.SimulatedDisk;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
+import dev.payoutdb.simulation.runtime.SimulatedKeyValueStore;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.runtime.StorageFaults;
+import dev.payoutdb.simulation.runtime.Trace;
+import dev.payoutdb.simulation.runtime.Violation;
+import dev.payoutdb.simulation.runtime.World;
+import dev.payoutdb.storage.log.CorruptLogException;
+import dev.payoutdb.storage.log.JournalLogStore;
+import dev.payoutdb.storage.log.LogStore;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process and its storage, across restarts. An exception from the production code is a violation, unless an
+ * injected storage fault explains it. In that case the process stops, and a supervisor restarts it.
+ */
+public final class Machine {
+    private static final long MAX_SUPERVISOR_DELAY_MS = 2_000;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final ProcessSpec spec;
+    private final long maxBlockingNanos;
+    private final StorageFaults storageFaults = new StorageFaults();
+    private SimulatedDisk disk;
+    private SimulatedKeyValueStore store;
+    private SimulatedEventLoop loop;
+    private int diskGeneration;
+    private boolean corrupted;
+    private boolean stopping;
+    private Cancellable supervisorRestart = () -> {};
+    private long lastUncleanStopNanos = -1;
+    private @Nullable Router router;
+    private Consumer<Runnable> stopAction = Runnable::run;
+
+    /** A copy of everything that a machine has made durable. */
+    public record DiskImage(
+            SimulatedDisk disk, SimulatedKeyValueStore store, SimulatedEnsemble.@Nullable State member) {}
+
+    Machine(SimulatedCluster cluster, World world, ProcessSpec spec, long maxBlockingNanos) {
+        this.cluster = cluster;
+        this.world = world;
+        this.spec = spec;
+        this.maxBlockingNanos = maxBlockingNanos;
+        disk = new SimulatedDisk(world.random(), storageFaults);
+        store = new SimulatedKeyValueStore(world.random(), storageFaults);
+        loop = new SimulatedEventLoop(world, spec.name(), maxBlockingNanos, this::handleFailure);
+        if (spec.kind() == ProcessKind.WITNESS) {
+            try (LogStore logStore = openJournal()) {
+                Witness.format(cluster.getTopology(), spec.name(), logStore);
+            }
+        }
+        loop.terminate();
+    }
+
+    public ProcessSpec getSpec() {
+        return spec;
+    }
+
+    public String getName() {
+        return spec.name();
+    }
+
+    public Site getSite() {
+        return Site.parse(spec.site());
+    }
+
+    public SimulatedEventLoop getLoop() {
+        return loop;
+    }
+
+    public StorageFaults getStorageFaults() {
+        return storageFaults;
+    }
+
+    public SimulatedKeyValueStore getStore() {
+        return store;
+    }
+
+    public KnownChunk.DiskId getDiskId() {
+        return new KnownChunk.DiskId(spec.name(), diskGeneration);
+    }
+
+    public Router getRouter() {
+        return requireNonNull(router, "The machine has never run a router");
+    }
+
+    public boolean isRunning() {
+        return !loop.isTerminated();
+    }
+
+    /** Returns when the process last crashed or lost data, or -1. */
+    public long getLastUncleanStopNanos() {
+        return lastUncleanStopNanos;
+    }
+
+    /** Starts the process unless it is running. */
+    public void start() {
+        if (isRunning()) {
+            return;
+        }
+        world.trace().write(Trace.Level.EVENTS, "*** start", spec.name());
+        supervisorRestart.cancel();
+        stopping = false;
+        loop = new SimulatedEventLoop(world, spec.name(), maxBlockingNanos, this::handleFailure);
+        loop.runTask(this::startProcess);
+    }
+
+    /** Kills the process. Its unsynced writes stay in the page cache. */
+    public void crash() {
+        if (isRunning()) {
+            world.trace().recordEvent("fault.crash", spec.name());
+            lastUncleanStopNanos = world.scheduler().getNowNanos();
+        }
+        terminate();
+    }
+
+    public void cutPower() {
+        crash();
+        world.trace().recordEvent("fault.power-cut", spec.name());
+        disk.cutPower();
+    }
+
+    /** Stops the process as SIGTERM does, and then runs {@code onStopped}, unless it crashes first. */
+    public void stopInOrder(Runnable onStopped) {
+        if (!isRunning() || stopping) {
+            return;
+        }
+        stopping = true;
+        world.trace().recordEvent("fault.orderly-stop", spec.name());
+        loop.runTask(() -> stopAction.accept(() -> {
+            terminate();
+            world.scheduler().schedule(0, onStopped);
+        }));
+    }
+
+    public DiskImage copyDisk() {
+        return new DiskImage(
+                disk.copyDurable(),
+                store.copyDurable(),
+                spec.kind() == ProcessKind.COORDINATOR ? cluster.getEnsemble().getState(spec.name()) : null);
+    }
+
+    /** Kills the process, and gives it the old disk {@code image}. */
+    public void restoreDisk(DiskImage image) {
+        world.trace().recordEvent("fault.old-disk", spec.name());
+        replaceDisk(image);
+    }
+
+    /** Kills the process, and gives it an empty disk. */
+    public void destroy() {
+        world.trace().recordEvent("fault.empty-disk", spec.name());
+        replaceDisk(new DiskImage(
+                new SimulatedDisk(world.random(), storageFaults),
+                new SimulatedKeyValueStore(world.random(), storageFaults),
+                null));
+    }
+
+    /** Kills the process, and flips one bit of its journal. If the journal detects that, the disk is replaced. */
+    public void corruptDisk() {
+        world.trace().recordEvent("fault.corruption", spec.name());
+        loseData();
+        disk.corruptRandomFile();
+        corrupted = true;
+    }
+
+    private void replaceDisk(DiskImage image) {
+        loseData();
+        disk = image.disk().copyDurable();
+        store = image.store().copyDurable();
+        if (spec.kind() == ProcessKind.COORDINATOR) {
+            cluster.getEnsemble().setState(spec.name(), image.member());
+        }
+    }
+
+    private void loseData() {
+        terminate();
+        diskGeneration++;
+        lastUncleanStopNanos = world.scheduler().getNowNanos();
+    }
+
+    private void terminate() {
+        supervisorRestart.cancel();
+        loop.terminate();
+        store.crash();
+    }
+
+    private void startProcess() {
+        Environment environment = new Environment(
+                spec.name(),
+                loop,
+                cluster.getNetwork().connect(spec.name(), loop),
+                world.random().split(),
+                cluster::getTopology,
+                new CompositeMeterRegistry());
+        switch (spec.kind()) {
+            case NODE -> {
+                LogStore logStore = openObservedJournal();
+                Node node = new Node(environment, logStore, store);
+                stopAction = onStopped -> {
+                    node.stop();
+                    logStore.close();
+                    onStopped.run();
+                };
+                node.start();
+            }
+            case WITNESS -> new Witness(environment, openObservedJournal()).start();
+            case GATEWAY -> {
+                Gateway gateway = new Gateway(environment, cluster.getBank().connect(spec.name(), loop), store);
+                stopAction = gateway::stop;
+                gateway.start();
+            }
+            case ROUTER -> {
+                router = new Router(environment);
+                router.start();
+            }
+            case COORDINATOR ->
+                new Coordinator(environment, cluster.getEnsemble().connect(spec.name(), loop)).start();
+        }
+    }
+
+    private LogStore openJournal() {
+        return JournalLogStore.open(disk, loop, cluster.getTopology().getSetting(Setting.LOG_SEGMENT_BYTES));
+    }
+
+    private LogStore openObservedJournal() {
+        return cluster.getMonitor().observeLogStore(openJournal(), getDiskId());
+    }
+
+    private void handleFailure(Throwable failure) {
+        world.trace().write(Trace.Level.EVENTS, "*** stopped by itself", spec.name(), failure);
+        lastUncleanStopNanos = world.scheduler().getNowNanos();
+        if (failure instanceof PowerCut) {
+            world.trace().countPath("fault.power-cut-inside-task");
+            cutPower();
+        } else if (storageFaults.consumeTriggered()) {
+            world.trace().countPath("fault.storage-error");
+            terminate();
+        } else if (corrupted && failure instanceof CorruptLogException) {
+            world.trace().countPath("fault.corruption-detected");
+            corrupted = false;
+            destroy();
+        } else {
+            throw new Violation("process-exception", spec.name() + " threw " + failure, failure);
+        }
+        supervisorRestart = world.scheduler().schedule(world.random().nextLong(MAX_SUPERVISOR_DELAY_MS), this::start);
+    }
+}

@@ -1,0 +1,201 @@
+package dev.payoutdb.simulation.cluster;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.simulation.external.SimulatedBank;
+import dev.payoutdb.simulation.external.SimulatedEnsemble;
+import dev.payoutdb.simulation.history.LedgerModel;
+import dev.payoutdb.simulation.history.LogModel;
+import dev.payoutdb.simulation.history.ProtocolMonitor;
+import dev.payoutdb.simulation.runtime.NetworkNoise;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.Scheduler;
+import dev.payoutdb.simulation.runtime.SimulatedNetwork;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.runtime.Trace;
+import dev.payoutdb.simulation.runtime.Violation;
+import dev.payoutdb.simulation.runtime.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** All processes of a formatted cluster, with their network, their bank and the monitor that checks them. */
+public final class SimulatedCluster {
+    private static final long POLL_INTERVAL_MS = 5;
+    /** Far more than any healthy cluster needs, so that a message storm or a busy loop fails quickly. */
+    private static final long MAX_EVENTS_PER_MS = 50_000;
+
+    private static final long MAX_EVENT_COUNT = 20_000_000;
+
+    private final World world;
+    private final Topology topology;
+    private final SimulatedNetwork network;
+    private final SimulatedBank bank;
+    private final SimulatedEnsemble ensemble;
+    private final ProtocolMonitor monitor;
+    private final Map<String, Machine> machines = new LinkedHashMap<>();
+
+    public SimulatedCluster(World world, ClusterConfig config) {
+        this.world = world;
+        world.trace().write(Trace.Level.EVENTS, "***", config);
+        topology = config.createTopology();
+        network = new SimulatedNetwork(world.split());
+        bank = config.createBank(world.split());
+        ensemble = new SimulatedEnsemble(
+                world.split(),
+                network,
+                topology.getProcesses(ProcessKind.COORDINATOR).stream()
+                        .map(ProcessSpec::name)
+                        .toList());
+        monitor = new ProtocolMonitor(world, topology);
+        network.addSendObserver(monitor::checkPacket);
+        bank.addSendObserver(monitor::checkSend);
+        for (ProcessKind kind : ProcessKind.values()) {
+            for (ProcessSpec spec : topology.getProcesses(kind)) {
+                network.addHost(spec.name(), Site.parse(spec.site()));
+                machines.put(spec.name(), new Machine(this, world.split(), spec, config.getMaxBlockingNanos()));
+            }
+        }
+    }
+
+    public World getWorld() {
+        return world;
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public SimulatedBank getBank() {
+        return bank;
+    }
+
+    public SimulatedEnsemble getEnsemble() {
+        return ensemble;
+    }
+
+    public ProtocolMonitor getMonitor() {
+        return monitor;
+    }
+
+    public LogModel getModel(int shard) {
+        return monitor.getHistory(shard).getModel();
+    }
+
+    public List<Integer> getShards() {
+        return IntStream.range(0, topology.getShardCount()).boxed().toList();
+    }
+
+    public Machine getMachine(String name) {
+        return requireNonNull(machines.get(name), name);
+    }
+
+    public List<Machine> getMachines() {
+        return List.copyOf(machines.values());
+    }
+
+    public List<Machine> getMachines(ProcessKind kind) {
+        return findMachines(machine -> machine.getSpec().kind() == kind);
+    }
+
+    public List<Machine> getMachines(Site site) {
+        return findMachines(machine -> machine.getSite() == site);
+    }
+
+    public List<Machine> getNodes(int shard) {
+        return findMachines(machine -> machine.getSpec().shard() == shard);
+    }
+
+    public List<Machine> findMachines(Predicate<Machine> predicate) {
+        return machines.values().stream().filter(predicate).toList();
+    }
+
+    /** Returns the primary of the newest epoch with a committed start, or the first node before there is one. */
+    public Machine getPrimary(int shard) {
+        Map.Entry<Long, LedgerModel> newest = getModel(shard).getLedgers().lastEntry();
+        return newest == null
+                ? getNodes(shard).getFirst()
+                : getMachine(newest.getValue().getStart().getPrimary());
+    }
+
+    /** Returns a predicate for the packets from any of {@code sources} to any of {@code destinations}. */
+    public static Predicate<Packet> matchDirection(List<Machine> sources, List<Machine> destinations) {
+        Set<String> sourceNames = sources.stream().map(Machine::getName).collect(Collectors.toSet());
+        Set<String> destinationNames =
+                destinations.stream().map(Machine::getName).collect(Collectors.toSet());
+        return packet -> sourceNames.contains(packet.source()) && destinationNames.contains(packet.destination());
+    }
+
+    /** Returns a predicate for the packets between the two sides, in either direction. */
+    public static Predicate<Packet> matchPartition(List<Machine> firstSide, List<Machine> secondSide) {
+        return matchDirection(firstSide, secondSide).or(matchDirection(secondSide, firstSide));
+    }
+
+    public List<Machine> getOtherMachines(List<Machine> side) {
+        return findMachines(machine -> !side.contains(machine));
+    }
+
+    /** Ends every fault of the network, the bank and the storage, and starts and resumes every process. */
+    public void healAll() {
+        world.trace().write(Trace.Level.EVENTS, "*** heal all");
+        network.setNoise(NetworkNoise.NONE);
+        network.removeAllFilters();
+        bank.clearFaults();
+        for (Machine machine : machines.values()) {
+            machine.getStorageFaults().clear();
+            machine.getLoop().setPaused(false);
+            machine.getLoop().setDiskStuck(false);
+            machine.start();
+        }
+    }
+
+    public void runFor(long durationMs) {
+        Scheduler scheduler = world.scheduler();
+        long deadlineNanos = scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
+        long eventLimit = Math.min(MAX_EVENT_COUNT, scheduler.getEventCount() + (durationMs + 1) * MAX_EVENTS_PER_MS);
+        while (scheduler.runNextEvent(deadlineNanos)) {
+            if (scheduler.getEventCount() > eventLimit) {
+                throw new Violation("event-storm", "Reached eventCount=" + scheduler.getEventCount());
+            }
+        }
+    }
+
+    /** Runs until {@code condition} holds, and returns false if it does not within {@code timeoutMs}. */
+    public boolean tryRunUntil(BooleanSupplier condition, long timeoutMs) {
+        long deadlineMs = world.scheduler().getNowMs() + timeoutMs;
+        while (!condition.getAsBoolean()) {
+            if (world.scheduler().getNowMs() >= deadlineMs) {
+                return false;
+            }
+            runFor(POLL_INTERVAL_MS);
+        }
+        return true;
+    }
+
+    public void runUntil(String description, long timeoutMs, BooleanSupplier condition) {
+        verify(tryRunUntil(condition, timeoutMs), "no-progress", "Not within %s ms: %s", timeoutMs, description);
+    }
+
+    /** Starts an operation, and runs until it passes its result to the callback. */
+    public <T> T awaitResult(long timeoutMs, Consumer<Consumer<T>> operation) {
+        List<T> results = new ArrayList<>();
+        operation.accept(results::add);
+        runUntil("the router answers a request", timeoutMs, () -> !results.isEmpty());
+        return results.getFirst();
+    }
+}

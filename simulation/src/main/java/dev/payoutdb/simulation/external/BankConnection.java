@@ -1,0 +1,138 @@
+package dev.payoutdb.simulation.external;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.simulation.runtime.SeededRandom;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
+import dev.payoutdb.simulation.runtime.World;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One gateway incarnation's adapter to the {@link SimulatedBank}. */
+final class BankConnection implements BankProvider {
+    private static final long REQUEST_TIMEOUT_MS = 3_000;
+    private static final long MAX_ONE_WAY_MS = 30;
+    private static final long MAX_QUEUE_NANOS = 2_000_000;
+    private static final int MAX_LOOKUP_KEYS = 1_000;
+
+    private final World world;
+    private final SimulatedBank bank;
+    private final String gatewayName;
+    private final SimulatedEventLoop loop;
+
+    BankConnection(World world, SimulatedBank bank, String gatewayName, SimulatedEventLoop loop) {
+        this.world = world;
+        this.bank = bank;
+        this.gatewayName = gatewayName;
+        this.loop = loop;
+    }
+
+    @Override
+    public Limits getLimits() {
+        return bank.getLimits();
+    }
+
+    @Override
+    public boolean isReady() {
+        return bank.isConnected(gatewayName);
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
+        int maxPayouts = getLimits().maxPayoutsPerRequest();
+        verify(
+                !bodies.isEmpty() && bodies.size() <= maxPayouts,
+                "request-size",
+                "A request has %s payouts, and the limit is %s",
+                bodies.size(),
+                maxPayouts);
+        List<PayoutRequest> payouts = bodies.stream()
+                .map(body -> Protos.parse(PayoutRequest.parser(), body))
+                .toList();
+        // A real adapter writes on its own thread, so a crash or a pause can come before the first byte.
+        world.scheduler()
+                .scheduleNanos(
+                        world.random().nextLong(MAX_QUEUE_NANOS),
+                        () -> loop.runTask(() -> {
+                            if (!isReady() || loop.nanoTime() - deadlineNanos > 0) {
+                                world.trace().countPath("bank.not-written");
+                                onResult.accept(new SubmitResult.NotWritten("no connection before the deadline"));
+                            } else {
+                                writeRequest(payouts, onResult);
+                            }
+                        }));
+    }
+
+    @Override
+    public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        verify(idempotencyKeys.size() <= MAX_LOOKUP_KEYS, "request-size", "Looked up %s keys", idempotencyKeys.size());
+        List<String> keys = List.copyOf(idempotencyKeys);
+        readReceipts(() -> bank.lookUpReceipts(keys), onResult);
+    }
+
+    @Override
+    public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
+        readReceipts(() -> bank.readPage(cursor), onResult);
+    }
+
+    private void writeRequest(List<PayoutRequest> payouts, Consumer<SubmitResult> onResult) {
+        bank.observeSend(gatewayName, payouts);
+        BankFaults faults = bank.getFaults();
+        SeededRandom random = world.random();
+        if (random.drawChance(faults.throttleProbability())) {
+            world.trace().countPath("bank.throttled");
+            replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
+        } else if (random.drawChance(faults.lostRequestProbability())) {
+            world.trace().countPath("bank.lost-request");
+            bank.loseRequest(payouts);
+            replyAfter(REQUEST_TIMEOUT_MS, onResult, new SubmitResult.Unknown("timeout"));
+        } else if (random.drawChance(faults.holdProbability())) {
+            world.trace().countPath("bank.held-request");
+            long holdMs = random.nextLong(faults.maxHoldMs() / 2, faults.maxHoldMs() + 1);
+            bank.acceptRequest(payouts, holdMs, _ -> {});
+            replyAfter(random.drawLogUniform(1, REQUEST_TIMEOUT_MS), onResult, new SubmitResult.Unknown("reset"));
+        } else {
+            bank.acceptRequest(payouts, drawOneWayMs(), receipts -> answerRequest(receipts, onResult));
+        }
+    }
+
+    private void answerRequest(List<Receipt> receipts, Consumer<SubmitResult> onResult) {
+        BankFaults faults = bank.getFaults();
+        if (!isReady() || world.random().drawChance(faults.lostReplyProbability())) {
+            world.trace().countPath("bank.lost-reply");
+            replyAfter(REQUEST_TIMEOUT_MS, onResult, new SubmitResult.Unknown("timeout"));
+        } else if (world.random().drawChance(faults.errorAfterAcceptanceProbability())) {
+            world.trace().countPath("bank.error-after-acceptance");
+            replyAfter(drawOneWayMs(), onResult, new SubmitResult.Unknown("HTTP 500"));
+        } else {
+            replyAfter(drawOneWayMs(), onResult, new SubmitResult.Answered(receipts));
+        }
+    }
+
+    private void readReceipts(Supplier<ReadResult> read, Consumer<ReadResult> onResult) {
+        BankFaults faults = bank.getFaults();
+        if (!isReady() || world.random().drawChance(faults.lostReplyProbability())) {
+            replyAfter(
+                    world.random().drawLogUniform(1, REQUEST_TIMEOUT_MS), onResult, new ReadResult.Failed("timeout"));
+        } else if (world.random().drawChance(faults.throttleProbability())) {
+            replyAfter(2 * drawOneWayMs(), onResult, new ReadResult.Throttled(0));
+        } else {
+            world.scheduler().schedule(drawOneWayMs(), () -> replyAfter(drawOneWayMs(), onResult, read.get()));
+        }
+    }
+
+    private <T> void replyAfter(long delayMs, Consumer<T> onResult, T result) {
+        loop.schedule(delayMs, () -> onResult.accept(result));
+    }
+
+    private long drawOneWayMs() {
+        return world.random().nextLong(5, MAX_ONE_WAY_MS);
+    }
+}

@@ -1,0 +1,165 @@
+package dev.payoutdb.simulation.external;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
+import dev.payoutdb.simulation.runtime.Trace;
+import dev.payoutdb.simulation.runtime.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The provider's receipt log. It knows no epochs and never deduplicates: a second arrival of a key is a violation. */
+public final class SimulatedBank {
+    private final World world;
+    private final BankProvider.Limits limits;
+    private final int pageSize;
+    private final double declineProbability;
+    private final List<Arrival> arrivals = new ArrayList<>();
+    private final Map<String, Arrival> arrivalsByKey = new HashMap<>();
+    private final Set<String> lostKeys = new HashSet<>();
+    private final Set<String> disconnectedGateways = new HashSet<>();
+    private final List<BiConsumer<String, PayoutRequest>> sendObservers = new ArrayList<>();
+    private BankFaults faults = BankFaults.NONE;
+    private int inFlightRequestCount;
+
+    private record Arrival(Receipt receipt, long visibleAtMs) {}
+
+    public SimulatedBank(World world, BankProvider.Limits limits, int pageSize, double declineProbability) {
+        this.world = world;
+        this.limits = limits;
+        this.pageSize = pageSize;
+        this.declineProbability = declineProbability;
+    }
+
+    /** Returns the adapter for one incarnation of {@code gatewayName}. */
+    public BankProvider connect(String gatewayName, SimulatedEventLoop loop) {
+        return new BankConnection(world, this, gatewayName, loop);
+    }
+
+    /** Shows {@code observer} the gateway and each payout of a request, when its first byte is written. */
+    public void addSendObserver(BiConsumer<String, PayoutRequest> observer) {
+        sendObservers.add(observer);
+    }
+
+    public void setFaults(BankFaults faults) {
+        this.faults = faults;
+    }
+
+    public void setConnected(String gatewayName, boolean connected) {
+        if (connected) {
+            disconnectedGateways.remove(gatewayName);
+        } else {
+            disconnectedGateways.add(gatewayName);
+        }
+    }
+
+    public void clearFaults() {
+        faults = BankFaults.NONE;
+        disconnectedGateways.clear();
+    }
+
+    public @Nullable Receipt findReceipt(String idempotencyKey) {
+        Arrival arrival = arrivalsByKey.get(idempotencyKey);
+        return arrival == null ? null : arrival.receipt();
+    }
+
+    public List<Receipt> getReceipts() {
+        return arrivals.stream().map(Arrival::receipt).toList();
+    }
+
+    /** Returns whether a request that held {@code idempotencyKey} was lost on its way. */
+    public boolean wasRequestLost(String idempotencyKey) {
+        return lostKeys.contains(idempotencyKey);
+    }
+
+    /** Returns whether every request written so far is lost or has a visible receipt. */
+    public boolean isSettled() {
+        return inFlightRequestCount == 0 && (arrivals.isEmpty() || isVisible(arrivals.getLast()));
+    }
+
+    BankFaults getFaults() {
+        return faults;
+    }
+
+    BankProvider.Limits getLimits() {
+        return limits;
+    }
+
+    boolean isConnected(String gatewayName) {
+        return !disconnectedGateways.contains(gatewayName);
+    }
+
+    void observeSend(String gatewayName, List<PayoutRequest> payouts) {
+        payouts.forEach(payout -> sendObservers.forEach(observer -> observer.accept(gatewayName, payout)));
+    }
+
+    void loseRequest(List<PayoutRequest> payouts) {
+        payouts.forEach(payout -> lostKeys.add(payout.getIdempotencyKey()));
+    }
+
+    /** Logs {@code payouts} after {@code delayMs}, whether or not their sender is still there. */
+    void acceptRequest(List<PayoutRequest> payouts, long delayMs, Consumer<List<Receipt>> onLogged) {
+        inFlightRequestCount++;
+        world.scheduler().schedule(delayMs, () -> {
+            inFlightRequestCount--;
+            onLogged.accept(payouts.stream().map(this::logArrival).toList());
+        });
+    }
+
+    BankProvider.ReadResult lookUpReceipts(List<String> idempotencyKeys) {
+        List<Receipt> receipts = idempotencyKeys.stream()
+                .distinct()
+                .map(arrivalsByKey::get)
+                .filter(arrival -> arrival != null && isVisible(arrival))
+                .map(Arrival::receipt)
+                .toList();
+        return new BankProvider.ReadResult.Page(receipts, "");
+    }
+
+    BankProvider.ReadResult readPage(String cursor) {
+        int index = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
+        List<Receipt> receipts = new ArrayList<>();
+        while (receipts.size() < pageSize && isVisibleAt(index)) {
+            receipts.add(arrivals.get(index++).receipt());
+        }
+        return new BankProvider.ReadResult.Page(receipts, isVisibleAt(index) ? Integer.toString(index) : "");
+    }
+
+    private Receipt logArrival(PayoutRequest payout) {
+        String key = payout.getIdempotencyKey();
+        verify(!arrivalsByKey.containsKey(key), "second-arrival", "The bank received key=%s twice", key);
+        boolean declined = world.random().drawChance(declineProbability);
+        // The log only grows at its end, so receipts become visible in order.
+        long visibleAtMs = Math.max(
+                world.scheduler().getNowMs() + faults.visibilityDelayMs(),
+                arrivals.isEmpty() ? 0 : arrivals.getLast().visibleAtMs());
+        Arrival arrival = new Arrival(BankProvider.createReceipt(payout, "r" + arrivals.size(), declined), visibleAtMs);
+        arrivals.add(arrival);
+        arrivalsByKey.put(key, arrival);
+        world.trace()
+                .write(
+                        Trace.Level.MESSAGES,
+                        "bank logged",
+                        key,
+                        arrival.receipt().getReceiptId());
+        return arrival.receipt();
+    }
+
+    private boolean isVisibleAt(int index) {
+        return index < arrivals.size() && isVisible(arrivals.get(index));
+    }
+
+    private boolean isVisible(Arrival arrival) {
+        return arrival.visibleAtMs() <= world.scheduler().getNowMs();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.payoutdb.simulation.faults;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.Packet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Keeps lost disks within what the design tolerates: one witness of a group, one coordinator, and the nodes of one
+ * region of a shard. A machine counts until it has caught up again.
+ */
+public final class DataLossBudget {
+    private static final long NOT_RESTARTED = -1;
+
+    private final SimulatedCluster cluster;
+    private final Map<String, Recovery> recoveries = new LinkedHashMap<>();
+
+    private static final class Recovery {
+        private final Set<Integer> readmittedShards = new HashSet<>();
+        /** The commit position when the node first spoke after its loss. */
+        private long targetPosition = NOT_RESTARTED;
+    }
+
+    public DataLossBudget(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        cluster.getNetwork().addSendObserver(this::observePacket);
+    }
+
+    /** Returns whether all of {@code machines} may lose data now, and if so counts them as having lost it. */
+    public boolean tryAcquire(List<Machine> machines) {
+        recoveries
+                .keySet()
+                .removeIf(name -> getSpec(name).kind() == ProcessKind.COORDINATOR
+                        && cluster.getEnsemble().isContinuous(name));
+        List<ProcessSpec> affected = Stream.concat(
+                        recoveries.keySet().stream().map(this::getSpec),
+                        machines.stream().map(Machine::getSpec))
+                .toList();
+        if (affected.stream().anyMatch(first -> affected.stream().anyMatch(second -> areInConflict(first, second)))) {
+            return false;
+        }
+        machines.forEach(machine -> recoveries.put(machine.getName(), new Recovery()));
+        return true;
+    }
+
+    private static boolean areInConflict(ProcessSpec first, ProcessSpec second) {
+        if (first.kind() != second.kind() || first.equals(second)) {
+            return false;
+        }
+        return switch (first.kind()) {
+            case NODE -> first.shard() == second.shard() && !first.site().equals(second.site());
+            case WITNESS -> first.witnessGroup().equals(second.witnessGroup());
+            case COORDINATOR -> true;
+            case GATEWAY, ROUTER -> false;
+        };
+    }
+
+    private void observePacket(Packet packet) {
+        Recovery recovery = recoveries.get(packet.source());
+        if (recovery != null && hasCaughtUp(recovery, packet)) {
+            recoveries.remove(packet.source());
+        }
+    }
+
+    private boolean hasCaughtUp(Recovery recovery, Packet packet) {
+        Envelope envelope = packet.envelope();
+        if (packet.hasKind(MessageCase.WITNESS_APPEND_REPLY)
+                && envelope.getWitnessAppendReply().getReadmitted()) {
+            recovery.readmittedShards.add(envelope.getShard());
+            return recovery.readmittedShards.size() == cluster.getTopology().getShardCount();
+        }
+        if (packet.hasKind(MessageCase.FOLLOWER_REPORT)) {
+            if (recovery.targetPosition == NOT_RESTARTED) {
+                recovery.targetPosition =
+                        cluster.getMonitor().getHistory(envelope.getShard()).getCommittedPosition();
+            }
+            return envelope.getFollowerReport().getDurable().getPosition() >= recovery.targetPosition;
+        }
+        return false;
+    }
+
+    private ProcessSpec getSpec(String name) {
+        return cluster.getTopology().getProcess(name);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.payoutdb.simulation.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.SeededRandom;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
+import dev.payoutdb.simulation.runtime.StorageFaults;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The faults of one machine. Each ends by itself after a random time. */
+final class MachineFaults {
+    private static final int MAX_CHANGES_BEFORE_POWER_CUT = 12;
+
+    private final SimulatedCluster cluster;
+    private final FaultClock clock;
+    private final SeededRandom random;
+    private final DataLossBudget budget;
+    private final Map<String, Machine.DiskImage> oldDisks = new HashMap<>();
+
+    enum Kind {
+        CRASH,
+        POWER_CUT,
+        POWER_CUT_INSIDE_TASK,
+        ORDERLY_STOP,
+        PAUSE,
+        STUCK_DISK,
+        ISOLATION,
+        INBOUND_ISOLATION,
+        OUTBOUND_ISOLATION,
+        CLOCK_STEP,
+        FULL_DISK,
+        FAILED_SYNC,
+        EMPTY_DISK,
+        OLD_DISK,
+        CORRUPTION
+    }
+
+    MachineFaults(SimulatedCluster cluster, FaultClock clock, SeededRandom random, DataLossBudget budget) {
+        this.cluster = cluster;
+        this.clock = clock;
+        this.random = random;
+        this.budget = budget;
+    }
+
+    /** Copies the disk of {@code machine}, for a later {@link Kind#OLD_DISK}. */
+    void saveDisk(Machine machine) {
+        oldDisks.put(machine.getName(), machine.copyDisk());
+    }
+
+    void inject(Kind kind, Machine machine) {
+        SimulatedEventLoop loop = machine.getLoop();
+        StorageFaults storage = machine.getStorageFaults();
+        List<Machine> side = List.of(machine);
+        List<Machine> others = cluster.getOtherMachines(side);
+        String name = machine.getName();
+        switch (kind) {
+            case CRASH -> restartAfter(machine, machine::crash);
+            case POWER_CUT -> restartAfter(machine, machine::cutPower);
+            case POWER_CUT_INSIDE_TASK -> storage.armPowerCut(random.nextInt(MAX_CHANGES_BEFORE_POWER_CUT));
+            case ORDERLY_STOP -> machine.stopInOrder(() -> clock.undoLater(machine::start));
+            case PAUSE -> clock.switchOn("pause", name, loop::setPaused);
+            case STUCK_DISK -> clock.switchOn("stuck-disk", name, loop::setDiskStuck);
+            case ISOLATION -> clock.blockPackets("isolation", name, SimulatedCluster.matchPartition(side, others));
+            case INBOUND_ISOLATION ->
+                clock.blockPackets("inbound-isolation", name, SimulatedCluster.matchDirection(others, side));
+            case OUTBOUND_ISOLATION ->
+                clock.blockPackets("outbound-isolation", name, SimulatedCluster.matchDirection(side, others));
+            case CLOCK_STEP -> {
+                cluster.getWorld().trace().recordEvent("fault.clock-step", name);
+                loop.stepWallClock(random.nextLong(-3_600_000, 3_600_000));
+            }
+            case FULL_DISK -> clock.switchOn("full-disk", name, storage::setFull);
+            case FAILED_SYNC -> storage.armSyncFailure();
+            case EMPTY_DISK -> loseData(machine, machine::destroy);
+            case OLD_DISK -> loseData(machine, () -> machine.restoreDisk(requireNonNull(oldDisks.get(name))));
+            case CORRUPTION -> loseData(machine, machine::corruptDisk);
+        }
+    }
+
+    private void loseData(Machine machine, Runnable fault) {
+        restartAfter(machine, budget.tryAcquire(List.of(machine)) ? fault : machine::cutPower);
+    }
+
+    private void restartAfter(Machine machine, Runnable fault) {
+        fault.run();
+        clock.undoLater(machine::start);
+    }
+}

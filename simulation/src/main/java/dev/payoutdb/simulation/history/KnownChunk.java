@@ -1,0 +1,55 @@
+package dev.payoutdb.simulation.history;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.RecordList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A chunk that some node has appended, committed or not. */
+public final class KnownChunk {
+    private final LogChunk chunk;
+    private final LogPoint previous;
+    private final long createdAtNanos;
+    private final List<LogRecord> records;
+    private final Set<DiskId> bodyHolders = new LinkedHashSet<>();
+
+    /** One disk of a process. The generation rises whenever the process loses data that it had fsynced. */
+    public record DiskId(String processName, int generation) {}
+
+    KnownChunk(LogChunk chunk, LogPoint previous, long createdAtNanos) {
+        this.chunk = chunk;
+        this.previous = previous;
+        this.createdAtNanos = createdAtNanos;
+        this.records = Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList();
+    }
+
+    public LogChunk getChunk() {
+        return chunk;
+    }
+
+    /** Returns the disks on which the bodies of this chunk were fsynced. */
+    public Set<DiskId> getBodyHolders() {
+        return bodyHolders;
+    }
+
+    LogPoint getPrevious() {
+        return previous;
+    }
+
+    long getCreatedAtNanos() {
+        return createdAtNanos;
+    }
+
+    List<LogRecord> getRecords() {
+        return records;
+    }
+
+    boolean startsForcedEpoch() {
+        return records.getFirst().getEpochStart().getCause() == PromotionCause.FORCED_FAILOVER;
+    }
+}

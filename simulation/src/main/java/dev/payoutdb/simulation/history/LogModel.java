@@ -1,0 +1,186 @@
+package dev.payoutdb.simulation.history;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An interpretation of one committed log that shares no code with the production state machine. It checks the rules
+ * that the log alone can break: one record for a key, and no batch before every ledger is signed off.
+ */
+public final class LogModel {
+    private final int shard;
+    private final boolean manualSignOff;
+    private final Map<String, PayoutModel> payouts = new LinkedHashMap<>();
+    private final Map<String, List<PayoutModel>> payoutsByAccount = new LinkedHashMap<>();
+    private final Map<String, String> claims = new HashMap<>();
+    private final NavigableMap<Long, String> keysByBodyPosition = new TreeMap<>();
+    private final NavigableMap<Long, LedgerModel> ledgers = new TreeMap<>();
+    private final Set<String> unresolvedKeys = new HashSet<>();
+    private long promotedEpoch;
+
+    LogModel(int shard, boolean manualSignOff) {
+        this.shard = shard;
+        this.manualSignOff = manualSignOff;
+    }
+
+    public @Nullable PayoutModel findPayout(String idempotencyKey) {
+        return payouts.get(idempotencyKey);
+    }
+
+    public Collection<PayoutModel> getPayouts() {
+        return payouts.values();
+    }
+
+    /** Returns the payouts of {@code accountId}, oldest first. */
+    public List<PayoutModel> getAccountPayouts(String accountId) {
+        return payoutsByAccount.getOrDefault(accountId, List.of());
+    }
+
+    public Set<String> getAccountIds() {
+        return payoutsByAccount.keySet();
+    }
+
+    public @Nullable String findClaim(String idempotencyKey) {
+        return claims.get(idempotencyKey);
+    }
+
+    public NavigableMap<Long, LedgerModel> getLedgers() {
+        return ledgers;
+    }
+
+    /** Returns the newest epoch with a committed start, or 0. */
+    public long getEpoch() {
+        return ledgers.isEmpty() ? 0 : ledgers.lastKey();
+    }
+
+    /** Returns the newest epoch whose promotion was reported, or 0. */
+    public long getPromotedEpoch() {
+        return promotedEpoch;
+    }
+
+    public boolean areLedgersSignedOff() {
+        return !ledgers.isEmpty() && ledgers.values().stream().allMatch(LedgerModel::isSignedOff);
+    }
+
+    void applyRecord(CommittedRecord record) {
+        LogRecord content = record.content();
+        switch (content.getKindCase()) {
+            case CLAIM ->
+                claims.putIfAbsent(
+                        content.getClaim().getIdempotencyKey(),
+                        content.getClaim().getAccountId());
+            case PAYOUT -> applyPayout(record);
+            case BATCH -> applyBatch(record);
+            case OUTCOME ->
+                content.getOutcome()
+                        .getReceiptsList()
+                        .forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), record.position()));
+            case EPOCH_START -> openLedger(record);
+            case RECOVERED_BODY -> applyRecoveredBody(record);
+            case LEDGER_UPDATE -> applyLedgerUpdate(content.getLedgerUpdate());
+            case OPERATOR_ACTION -> applyOperatorAction(content.getOperatorAction());
+            default -> {}
+        }
+    }
+
+    private void applyPayout(CommittedRecord record) {
+        PayoutModel payout = new PayoutModel(record);
+        String key = payout.getEvidence().getIdempotencyKey();
+        verify(!payouts.containsKey(key), "second-record", "shard=%s committed key=%s twice", shard, key);
+        payout.changePositions.add(record.position());
+        payouts.put(key, payout);
+        payoutsByAccount
+                .computeIfAbsent(payout.getEvidence().getAccountId(), _ -> new ArrayList<>())
+                .add(payout);
+        keysByBodyPosition.put(record.position(), key);
+        if (payout.getEvidence().getForcedLedgerEpoch() != 0) {
+            getLedger(payout.getEvidence().getForcedLedgerEpoch()).getKeys().add(key);
+        }
+    }
+
+    /** Only the first body after a ledger has opened the entry counts. */
+    private void applyRecoveredBody(CommittedRecord record) {
+        String key = record.content().getRecoveredBody().getIdempotencyKey();
+        if (unresolvedKeys.remove(key)) {
+            keysByBodyPosition.put(record.position(), key);
+            requireNonNull(payouts.get(key)).changePositions.add(record.position());
+        }
+    }
+
+    private void applyBatch(CommittedRecord record) {
+        verify(
+                areLedgersSignedOff(),
+                "batch-before-sign-off",
+                "shard=%s committed a batch at position=%s while a ledger was open",
+                shard,
+                record.position());
+        for (String key : record.content().getBatch().getIdempotencyKeysList()) {
+            PayoutModel payout = payouts.get(key);
+            verify(payout != null, "batch-of-unknown-key", "shard=%s batched key=%s", shard, key);
+            requireNonNull(payout).lastBatch = record;
+        }
+    }
+
+    private void applyReceipt(String idempotencyKey, long position) {
+        PayoutModel payout = payouts.get(idempotencyKey);
+        if (payout != null && !payout.hasReceipt) {
+            payout.hasReceipt = true;
+            payout.changePositions.add(position);
+        }
+    }
+
+    private void openLedger(CommittedRecord record) {
+        long replayPosition = record.content().getEpochStart().getReplayPosition();
+        Set<String> keys = new LinkedHashSet<>(
+                keysByBodyPosition.tailMap(replayPosition, false).values());
+        unresolvedKeys.addAll(keys);
+        keys.forEach(key -> requireNonNull(payouts.get(key)).changePositions.add(record.position()));
+        ledgers.put(record.getEpoch(), new LedgerModel(record, keys));
+    }
+
+    private void applyLedgerUpdate(LedgerUpdate update) {
+        LedgerModel ledger = getLedger(update.getLedgerEpoch());
+        ledger.steps.add(update.getStep());
+        if (update.getStep() == LedgerUpdate.Step.PROMOTED) {
+            promotedEpoch = Math.max(promotedEpoch, ledger.getEpoch());
+        } else if (update.getStep() == LedgerUpdate.Step.SIGNED_OFF) {
+            verify(
+                    !manualSignOff || ledger.isSignedOff() || ledger.isExemptFromManualSignOff(),
+                    "sign-off-without-operator",
+                    "shard=%s signed off the ledger of epoch=%s under the manual policy",
+                    shard,
+                    ledger.getEpoch());
+            ledger.signOffIfReady();
+        }
+    }
+
+    private void applyOperatorAction(OperatorAction action) {
+        if (action.hasSignOffLedgerEpoch()) {
+            getLedger(action.getSignOffLedgerEpoch()).signOffIfReady();
+        } else if (action.hasConfirmFenceLedgerEpoch()) {
+            getLedger(action.getConfirmFenceLedgerEpoch()).fenceConfirmed = true;
+        }
+    }
+
+    private LedgerModel getLedger(long epoch) {
+        LedgerModel ledger = ledgers.get(epoch);
+        verify(ledger != null, "unknown-ledger", "shard=%s has no ledger of epoch=%s", shard, epoch);
+        return requireNonNull(ledger);
+    }
+}

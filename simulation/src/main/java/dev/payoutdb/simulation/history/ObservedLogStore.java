@@ -1,0 +1,165 @@
+package dev.payoutdb.simulation.history;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.storage.log.LogStore;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Passes every call to a production log store, and reports appends, commit marks and fsyncs to the monitor. */
+final class ObservedLogStore implements LogStore {
+    private final LogStore delegate;
+    private final ProtocolMonitor monitor;
+    private final KnownChunk.DiskId disk;
+    private final boolean isNode;
+    private final Map<Integer, ShardLog> logs = new HashMap<>();
+    private final List<KnownChunk> unsyncedBodies = new ArrayList<>();
+
+    ObservedLogStore(LogStore delegate, ProtocolMonitor monitor, KnownChunk.DiskId disk, boolean isNode) {
+        this.delegate = delegate;
+        this.monitor = monitor;
+        this.disk = disk;
+        this.isNode = isNode;
+    }
+
+    @Override
+    public ShardLog getLog(int shard) {
+        return logs.computeIfAbsent(shard, _ -> new ObservedLog(shard, delegate.getLog(shard)));
+    }
+
+    @Override
+    public void sync(Runnable onDurable) {
+        List<KnownChunk> covered = List.copyOf(unsyncedBodies);
+        unsyncedBodies.clear();
+        delegate.sync(() -> {
+            covered.forEach(chunk -> chunk.getBodyHolders().add(disk));
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return delegate.getSizeBytes();
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+
+    private final class ObservedLog implements ShardLog {
+        private final int shard;
+        private final ShardLog log;
+
+        ObservedLog(int shard, ShardLog log) {
+            this.shard = shard;
+            this.log = log;
+        }
+
+        @Override
+        public void append(LogChunk chunk) {
+            trackBodies(chunk, monitor.getHistory(shard).recordAppend(disk.processName(), log.getEnd(), chunk));
+            log.append(chunk);
+        }
+
+        @Override
+        public void restoreBodies(LogChunk chunk) {
+            LogPoint first = Protos.createPoint(chunk.getEpoch(), chunk.getFirstPosition());
+            trackBodies(chunk, monitor.getHistory(shard).getChunk(first));
+            log.restoreBodies(chunk);
+        }
+
+        @Override
+        public void markCommitted(long position) {
+            if (isNode && position > log.getBase().getPosition()) {
+                monitor.recordCommit(disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));
+            }
+            log.markCommitted(position);
+        }
+
+        @Override
+        public void truncateAfter(long position) {
+            if (position < log.getEnd().getPosition()) {
+                monitor.countPath(isNode ? "node.tail-truncated" : "witness.tail-truncated");
+            }
+            log.truncateAfter(position);
+        }
+
+        @Override
+        public void trimThrough(long position) {
+            long basePosition = log.getBase().getPosition();
+            log.trimThrough(position);
+            if (log.getBase().getPosition() > basePosition) {
+                monitor.countPath(isNode ? "node.trimmed" : "witness.trimmed");
+            }
+        }
+
+        @Override
+        public void reset(LogPoint base) {
+            monitor.countPath(isNode ? "node.log-reset" : "witness.log-reset");
+            log.reset(base);
+        }
+
+        @Override
+        public LogPoint getBase() {
+            return log.getBase();
+        }
+
+        @Override
+        public LogPoint getEnd() {
+            return log.getEnd();
+        }
+
+        @Override
+        public LogSummary getSummary() {
+            return log.getSummary();
+        }
+
+        @Override
+        public long getEpochAt(long position) {
+            return log.getEpochAt(position);
+        }
+
+        @Override
+        public boolean areBodiesMissing(long position) {
+            return log.areBodiesMissing(position);
+        }
+
+        @Override
+        public List<LogChunk> read(long afterPosition, long endPosition, int maxBytes) {
+            return log.read(afterPosition, endPosition, maxBytes);
+        }
+
+        @Override
+        public void archiveAfter(long position) {
+            log.archiveAfter(position);
+        }
+
+        @Override
+        public long getCommittedPosition() {
+            return log.getCommittedPosition();
+        }
+
+        @Override
+        public ByteString getMetadata() {
+            return log.getMetadata();
+        }
+
+        @Override
+        public void setMetadata(ByteString metadata) {
+            log.setMetadata(metadata);
+        }
+
+        private void trackBodies(LogChunk chunk, KnownChunk known) {
+            if (!chunk.getBodies().isEmpty()) {
+                unsyncedBodies.add(known);
+            }
+        }
+    }
+}

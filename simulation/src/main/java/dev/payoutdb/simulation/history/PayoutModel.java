@@ -1,0 +1,39 @@
+package dev.payoutdb.simulation.history;
+
+import dev.payoutdb.core.proto.PayoutEvidence;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What the committed log says about one key. */
+public final class PayoutModel {
+    private final CommittedRecord creation;
+    /** Positions that are known to have changed a visible field. A reader that has applied one must show it. */
+    final NavigableSet<Long> changePositions = new TreeSet<>();
+
+    @Nullable
+    CommittedRecord lastBatch;
+
+    boolean hasReceipt;
+
+    PayoutModel(CommittedRecord creation) {
+        this.creation = creation;
+    }
+
+    public CommittedRecord getCreation() {
+        return creation;
+    }
+
+    public PayoutEvidence getEvidence() {
+        return creation.content().getPayout();
+    }
+
+    public @Nullable CommittedRecord getLastBatch() {
+        return lastBatch;
+    }
+
+    /** Returns whether a receipt is committed. */
+    public boolean hasReceipt() {
+        return hasReceipt;
+    }
+}

@@ -1,0 +1,212 @@
+package dev.payoutdb.simulation.history;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.proto.WriteResult;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.Violation;
+import dev.payoutdb.simulation.runtime.World;
+import dev.payoutdb.storage.log.LogStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the safety rules at every step, from the messages, the log stores and the requests to the bank. */
+public final class ProtocolMonitor {
+    private final World world;
+    private final Topology topology;
+    private final List<ShardHistory> histories = new ArrayList<>();
+    private final List<WitnessReplies> witnessReplies = new ArrayList<>();
+    private final Map<Long, Long> firstPullNanosByIncarnation = new HashMap<>();
+
+    public ProtocolMonitor(World world, Topology topology) {
+        this.world = world;
+        this.topology = topology;
+        for (int shard = 0; shard < topology.getShardCount(); shard++) {
+            histories.add(new ShardHistory(world, shard, topology.isManualSignOff()));
+            histories.getLast().addCommitObserver(record -> PathCounter.countRecord(world.trace(), record));
+            witnessReplies.add(new WitnessReplies());
+        }
+    }
+
+    public ShardHistory getHistory(int shard) {
+        return histories.get(shard);
+    }
+
+    public ShardHistory getAccountHistory(String accountId) {
+        return getHistory(topology.getShardMap().getAccountShard(accountId));
+    }
+
+    /** Returns the committed payout of {@code idempotencyKey}, on whichever shard it is. */
+    public @Nullable PayoutModel findPayout(String idempotencyKey) {
+        for (ShardHistory history : histories) {
+            PayoutModel payout = history.getModel().findPayout(idempotencyKey);
+            if (payout != null) {
+                return payout;
+            }
+        }
+        return null;
+    }
+
+    public boolean isDiscarded(String idempotencyKey) {
+        return histories.stream().anyMatch(history -> history.isDiscarded(idempotencyKey));
+    }
+
+    public long getFirstPullNanos(long gatewayIncarnation) {
+        return requireNonNull(firstPullNanosByIncarnation.get(gatewayIncarnation), "The incarnation has never pulled");
+    }
+
+    public LogStore observeLogStore(LogStore logStore, KnownChunk.DiskId disk) {
+        boolean isNode = topology.getProcess(disk.processName()).kind() == ProcessKind.NODE;
+        return new ObservedLogStore(logStore, this, disk, isNode);
+    }
+
+    public void checkPacket(Packet packet) {
+        Envelope envelope = packet.envelope();
+        int shard = envelope.getShard();
+        String source = packet.source();
+        switch (packet.getKind()) {
+            case WITNESS_APPEND_REPLY -> {
+                WitnessAppendReply reply = envelope.getWitnessAppendReply();
+                if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {
+                    witnessReplies.get(shard).recordAccepted(source, reply.getEpoch(), reply.getMatchedPosition());
+                }
+            }
+            case WITNESS_STATUS -> {
+                EpochGrant promise = envelope.getWitnessStatus().getPromise();
+                if (promise.getNode().equals(packet.destination())) {
+                    witnessReplies
+                            .get(shard)
+                            .recordSeal(
+                                    source,
+                                    promise.getEpoch(),
+                                    world.scheduler().getNowNanos());
+                }
+            }
+            case FETCH_REPLY -> {
+                for (LogChunk chunk : envelope.getFetchReply().getChunksList()) {
+                    verifyCommitted(packet, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
+                }
+            }
+            case NODE_STATUS -> verifyCommitted(packet, envelope.getNodeStatus().getApplied());
+            case WRITE_REPLY -> {
+                for (WriteResult result : envelope.getWriteReply().getResultsList()) {
+                    StoredPayout payout = result.getPayout();
+                    verifyCommitted(packet, Protos.createPoint(payout.getVersionEpoch(), payout.getVersion()));
+                }
+            }
+            case PULL ->
+                firstPullNanosByIncarnation.putIfAbsent(
+                        envelope.getPull().getPull().getGatewayIncarnation(),
+                        world.scheduler().getNowNanos());
+            case HANDOVER -> checkHandover(packet);
+            default -> {}
+        }
+        PathCounter.countPacket(world.trace(), packet);
+    }
+
+    /** Checks a payout whose request {@code gatewayName} is beginning to write. */
+    public void checkSend(String gatewayName, PayoutRequest request) {
+        String key = request.getIdempotencyKey();
+        LogModel model = getAccountHistory(request.getAccountId()).getModel();
+        PayoutModel payout = model.findPayout(key);
+        CommittedRecord batch = payout == null ? null : payout.getLastBatch();
+        if (payout == null
+                || batch == null
+                || !batch.content().getBatch().getGateway().equals(gatewayName)) {
+            throw new Violation(
+                    "send-without-batch", "No committed batch lets %s send key=%s".formatted(gatewayName, key));
+        }
+        verify(
+                RequestHash.compute(request.toByteString())
+                        .equals(payout.getEvidence().getRequestHash()),
+                "send-of-other-body",
+                "%s sends a body for key=%s that does not match the committed hash",
+                gatewayName,
+                key);
+        verify(
+                batch.getEpoch() >= model.getPromotedEpoch(),
+                "send-after-promotion",
+                "%s begins to send key=%s from a batch of epoch=%s after the promotion of epoch=%s",
+                gatewayName,
+                key,
+                batch.getEpoch(),
+                model.getPromotedEpoch());
+    }
+
+    void recordCommit(String nodeName, int shard, LogPoint point) {
+        ShardHistory history = getHistory(shard);
+        if (!history.recordCommit(nodeName, point)) {
+            return;
+        }
+        WitnessReplies replies = witnessReplies.get(shard);
+        KnownChunk chunk = history.getChunk(point);
+        verify(
+                !replies.wasSealed(point.getEpoch(), chunk.getCreatedAtNanos()),
+                "commit-after-seal",
+                "%s commits %s, which it appended after its epoch was sealed",
+                nodeName,
+                point);
+        verify(
+                replies.hasQuorumAccepted(point),
+                "commit-without-quorum",
+                "%s commits %s, which fewer than two witnesses have accepted",
+                nodeName,
+                point);
+        verify(
+                chunk.getChunk().getBodies().isEmpty() || chunk.getBodyHolders().size() >= 2,
+                "commit-without-second-body",
+                "%s commits %s, whose bodies only %s have fsynced",
+                nodeName,
+                point,
+                chunk.getBodyHolders());
+    }
+
+    void countPath(String pathName) {
+        world.trace().countPath(pathName);
+    }
+
+    private void checkHandover(Packet packet) {
+        Handover handover = packet.envelope().getHandover();
+        if (handover.getBodiesCount() > 0) {
+            ShardHistory history = getHistory(packet.envelope().getShard());
+            long position = handover.getBatchPosition();
+            verify(
+                    position <= history.getCommittedPosition()
+                            && history.getRecord(position)
+                                    .content()
+                                    .getBatch()
+                                    .getPull()
+                                    .equals(handover.getPull()),
+                    "uncommitted-record-shown",
+                    "%s hands over the uncommitted batch at position=%s",
+                    packet.source(),
+                    position);
+        }
+    }
+
+    private void verifyCommitted(Packet packet, LogPoint point) {
+        ShardHistory history = getHistory(packet.envelope().getShard());
+        if (!history.isCommitted(point) && !history.isDiscarded(point)) {
+            throw new Violation(
+                    "uncommitted-record-shown",
+                    "%s shows epoch=%d position=%d in a %s"
+                            .formatted(packet.source(), point.getEpoch(), point.getPosition(), packet.getKind()));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package dev.payoutdb.simulation.workload;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.LedgerListing;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionRequest;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.SeededRandom;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.runtime.Trace;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Sends operator requests through any running router. A request gets no answer if that router stops. */
+public final class Operator {
+    public static final long TIMEOUT_MS = 5_000;
+
+    private static final Attribution ATTRIBUTION = Attribution.newBuilder()
+            .setActor("operator")
+            .setReason("simulation")
+            .build();
+
+    private final SimulatedCluster cluster;
+    private final SeededRandom random;
+
+    public Operator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        random = cluster.getWorld().random().split();
+    }
+
+    public void signOff(int shard, long ledgerEpoch) {
+        sendAction(shard, OperatorAction.newBuilder().setSignOffLedgerEpoch(ledgerEpoch));
+    }
+
+    public void confirmFence(int shard, long ledgerEpoch) {
+        sendAction(shard, OperatorAction.newBuilder().setConfirmFenceLedgerEpoch(ledgerEpoch));
+    }
+
+    public void settleContradictions(int shard, long ledgerEpoch) {
+        sendAction(shard, OperatorAction.newBuilder().setSettleContradictionsLedgerEpoch(ledgerEpoch));
+    }
+
+    public void setOutboxPaused(int shard, boolean paused) {
+        sendAction(shard, OperatorAction.newBuilder().setSetOutboxPaused(paused));
+    }
+
+    public void resolve(StoredPayout payout, PayoutState state) {
+        Resolution.Builder resolution = Resolution.newBuilder()
+                .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
+                .setExpectedVersion(payout.getVersion())
+                .setState(state)
+                .setBankConfirmation("confirmed");
+        int shard = cluster.getTopology()
+                .getShardMap()
+                .getAccountShard(payout.getEvidence().getAccountId());
+        sendAction(shard, OperatorAction.newBuilder().setResolve(resolution));
+    }
+
+    /** Hands the shard to {@code targetName}, or to the standby if that is empty. */
+    public void switchOver(int shard, String targetName) {
+        cluster.getWorld().trace().recordEvent("request.switchover", shard, targetName);
+        sendToPrimary(
+                shard,
+                AdminRequest.newBuilder().setSwitchover(createPromotion(shard).setTarget(targetName)),
+                _ -> {});
+    }
+
+    public void failOver(Machine node) {
+        cluster.getWorld().trace().recordEvent("request.failover", node.getName());
+        sendFailover(node, createPromotion(node.getSpec().shard()));
+    }
+
+    public void forceFailover(Machine node, String witnessGroup) {
+        cluster.getWorld().trace().recordEvent("request.forced-failover", node.getName());
+        sendFailover(
+                node, createPromotion(node.getSpec().shard()).setForce(true).setWitnessGroup(witnessGroup));
+    }
+
+    public void declareSite(Site site, boolean lost) {
+        cluster.getWorld().trace().recordEvent("request.declare-site", site, lost);
+        CoordinatorRequest request = CoordinatorRequest.newBuilder()
+                .setDeclareSite(DeclareSite.newBuilder()
+                        .setSite(site.getName())
+                        .setLost(lost)
+                        .setAttribution(ATTRIBUTION))
+                .build();
+        callRouter(router -> router.sendToCoordinator(0, request, TIMEOUT_MS, _ -> {}));
+    }
+
+    public void listLedgers(int shard, Consumer<Result<AdminReply>> onResult) {
+        sendToPrimary(shard, AdminRequest.newBuilder().setListLedgers(LedgerListing.getDefaultInstance()), onResult);
+    }
+
+    public void listPayouts(int shard, PayoutListing.Builder listing, Consumer<Result<AdminReply>> onResult) {
+        sendToPrimary(shard, AdminRequest.newBuilder().setListPayouts(listing), onResult);
+    }
+
+    private PromotionRequest.Builder createPromotion(int shard) {
+        return PromotionRequest.newBuilder()
+                .setExpectedEpoch(cluster.getModel(shard).getEpoch())
+                .setAttribution(ATTRIBUTION);
+    }
+
+    private void sendFailover(Machine node, PromotionRequest.Builder promotion) {
+        AdminRequest request = AdminRequest.newBuilder().setFailover(promotion).build();
+        callRouter(router -> router.sendToNode(node.getName(), request, TIMEOUT_MS, this::traceResult));
+    }
+
+    private void sendAction(int shard, OperatorAction.Builder action) {
+        OperatorActionList.Builder actions =
+                OperatorActionList.newBuilder().addActions(action.setAttribution(ATTRIBUTION));
+        sendToPrimary(shard, AdminRequest.newBuilder().setAct(actions), _ -> {});
+    }
+
+    private void sendToPrimary(int shard, AdminRequest.Builder request, Consumer<Result<AdminReply>> onResult) {
+        AdminRequest built = request.build();
+        callRouter(router -> router.sendToPrimary(shard, built, TIMEOUT_MS, onResult));
+    }
+
+    private void traceResult(Result<AdminReply> result) {
+        Object outcome =
+                Results.findValue(result).<Object>map(AdminReply::getResult).orElse(result);
+        cluster.getWorld().trace().write(Trace.Level.EVENTS, "operator got", outcome);
+    }
+
+    private void callRouter(Consumer<Router> call) {
+        List<Machine> routers = cluster.getMachines(ProcessKind.ROUTER).stream()
+                .filter(Machine::isRunning)
+                .toList();
+        if (!routers.isEmpty()) {
+            Machine machine = random.drawElement(routers);
+            machine.getLoop().execute(() -> call.accept(machine.getRouter()));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.payoutdb.simulation.workload;
+
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.history.LedgerModel;
+import dev.payoutdb.simulation.runtime.SeededRandom;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.List;
+
+/** An operator's periodic duties: signing off ledgers, and cancelling and replacing uncertain payouts. */
+public final class OperatorRoutine {
+    private static final long MAX_INTERVAL_MS = 2_000;
+    private static final int PAGE_SIZE = 3;
+
+    private final SimulatedCluster cluster;
+    private final Operator operator;
+    private final Clients clients;
+    private final SeededRandom random;
+    private boolean resolving;
+
+    public OperatorRoutine(Operator operator, Clients clients) {
+        this.cluster = clients.cluster;
+        this.operator = operator;
+        this.clients = clients;
+        random = cluster.getWorld().random().split();
+    }
+
+    /** Sets whether uncertain payouts are cancelled and replaced, without regard to receipts that may still come. */
+    public void setResolving(boolean resolving) {
+        this.resolving = resolving;
+    }
+
+    public void start() {
+        cluster.getWorld().scheduler().schedule(random.nextLong(MAX_INTERVAL_MS), this::start);
+        for (int shard : cluster.getShards()) {
+            for (LedgerModel ledger : cluster.getModel(shard).getLedgers().values()) {
+                if (!ledger.isSignedOff() && ledger.isForced()) {
+                    // A client may have reused a lost key for another request.
+                    operator.settleContradictions(shard, ledger.getEpoch());
+                }
+                // The request may come too early, which the primary must refuse.
+                if (!ledger.isSignedOff() && (cluster.getTopology().isManualSignOff() || ledger.isForced())) {
+                    operator.signOff(shard, ledger.getEpoch());
+                }
+            }
+            if (resolving) {
+                operator.listPayouts(
+                        shard,
+                        PayoutListing.newBuilder()
+                                .setState(PayoutState.UNCERTAIN)
+                                .setLimit(PAGE_SIZE),
+                        result -> Results.findValue(result)
+                                .ifPresent(reply -> reply.getPayoutsList().forEach(this::cancelAndReplace)));
+            }
+        }
+    }
+
+    private void cancelAndReplace(StoredPayout payout) {
+        if (!resolving) {
+            return;
+        }
+        operator.resolve(payout, PayoutState.CANCELLED);
+        PayoutEvidence evidence = payout.getEvidence();
+        PayoutRequest replacement = clients.createRequest(evidence.getAccountId()).toBuilder()
+                .setReplaces(evidence.getIdempotencyKey())
+                .build();
+        cluster.getWorld().scheduler().schedule(random.nextLong(MAX_INTERVAL_MS / 4), () -> {
+            if (resolving) {
+                clients.createSession(Site.EAST).writePayouts(List.of(replacement), _ -> {});
+            }
+        });
+    }
+}

@@ -1,0 +1,138 @@
+package dev.payoutdb.simulation.workload;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.RouterError;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.history.PayoutModel;
+import dev.payoutdb.simulation.history.ProtocolMonitor;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Every write that a client has sent, and its answer. It checks both the answers and the log against that. */
+public final class WriteHistory {
+    private final ProtocolMonitor monitor;
+    private final Map<String, List<Attempt>> attemptsByKey = new LinkedHashMap<>();
+    private final Map<String, PayoutRequest> acknowledgedRequests = new LinkedHashMap<>();
+    private final Set<String> createdKeys = new HashSet<>();
+    private final List<PayoutRequest> firstRequests = new ArrayList<>();
+
+    /** One item of one request. */
+    static final class Attempt {
+        private final PayoutRequest request;
+        private boolean reportedNotCommitted;
+
+        private Attempt(PayoutRequest request) {
+            this.request = request;
+        }
+    }
+
+    public WriteHistory(SimulatedCluster cluster) {
+        monitor = cluster.getMonitor();
+        for (int shard : cluster.getShards()) {
+            monitor.getHistory(shard).addCommitObserver(record -> {
+                if (record.content().hasPayout()) {
+                    checkCommittedPayout(cluster, shard, record.content().getPayout());
+                }
+            });
+        }
+    }
+
+    /** Returns the first request of each key, in the order of sending. */
+    public List<PayoutRequest> getFirstRequests() {
+        return firstRequests;
+    }
+
+    public Collection<PayoutRequest> getAcknowledgedRequests() {
+        return acknowledgedRequests.values();
+    }
+
+    public boolean isAcknowledged(String idempotencyKey) {
+        return acknowledgedRequests.containsKey(idempotencyKey);
+    }
+
+    Attempt recordAttempt(PayoutRequest request) {
+        List<Attempt> attempts = attemptsByKey.computeIfAbsent(request.getIdempotencyKey(), _ -> new ArrayList<>());
+        if (attempts.isEmpty()) {
+            firstRequests.add(request);
+        }
+        attempts.add(new Attempt(request));
+        return attempts.getLast();
+    }
+
+    void recordSuccess(Attempt attempt, WrittenPayout written) {
+        String key = attempt.request.getIdempotencyKey();
+        verify(
+                matches(attempt, written.payout().getEvidence()),
+                "other-payout-acknowledged",
+                "Sent %s, got %s",
+                attempt.request,
+                written.payout());
+        PayoutRequest earlier = acknowledgedRequests.put(key, attempt.request);
+        boolean isCreatedAgain = !written.replayed() && !createdKeys.add(key);
+        verify(
+                ((earlier == null || earlier.equals(attempt.request)) && !isCreatedAgain) || monitor.isDiscarded(key),
+                "key-acknowledged-twice",
+                "key=%s was created twice, or for two different requests",
+                key);
+    }
+
+    void recordFailure(Attempt attempt, RouterError error) {
+        String key = attempt.request.getIdempotencyKey();
+        attempt.reportedNotCommitted = !error.outcomeUnknown();
+        if (error.code() == ErrorCode.IDEMPOTENCY_CONFLICT) {
+            verify(
+                    getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request)),
+                    "false-conflict",
+                    "key=%s conflicts although only one request has used it",
+                    key);
+        }
+        PayoutModel payout = monitor.findPayout(key);
+        if (payout != null) {
+            checkWasSent(payout.getEvidence());
+        }
+    }
+
+    private void checkCommittedPayout(SimulatedCluster cluster, int shard, PayoutEvidence evidence) {
+        checkWasSent(evidence);
+        for (int otherShard : cluster.getShards()) {
+            verify(
+                    otherShard == shard
+                            || cluster.getModel(otherShard).findPayout(evidence.getIdempotencyKey()) == null,
+                    "key-on-two-shards",
+                    "key=%s is committed on shard=%s and shard=%s",
+                    evidence.getIdempotencyKey(),
+                    otherShard,
+                    shard);
+        }
+    }
+
+    private void checkWasSent(PayoutEvidence evidence) {
+        verify(
+                getAttempts(evidence.getIdempotencyKey()).stream()
+                        .anyMatch(attempt -> !attempt.reportedNotCommitted && matches(attempt, evidence)),
+                "committed-after-refusal",
+                "%s is committed, but was never sent or was reported as not committed",
+                evidence);
+    }
+
+    private List<Attempt> getAttempts(String idempotencyKey) {
+        return attemptsByKey.getOrDefault(idempotencyKey, List.of());
+    }
+
+    private static boolean matches(Attempt attempt, PayoutEvidence evidence) {
+        return RequestHash.compute(attempt.request.toByteString()).equals(evidence.getRequestHash())
+                && attempt.request.getAccountId().equals(evidence.getAccountId())
+                && attempt.request.getAmountMinor() == evidence.getAmountMinor();
+    }
+}
