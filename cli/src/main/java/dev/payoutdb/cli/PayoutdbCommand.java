@@ -1,6 +1,8 @@
 package dev.payoutdb.cli;
 
 import com.google.common.base.Throwables;
+import dev.payoutdb.cli.cluster.ClusterCommand;
+import dev.payoutdb.cli.cluster.DemoCommand;
 import dev.payoutdb.cli.deployment.FormatCommand;
 import dev.payoutdb.cli.deployment.InitCommand;
 import dev.payoutdb.cli.deployment.ProcessCommand;
@@ -26,6 +28,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = PayoutdbCommand.VersionProvider.class,
         usageHelpAutoWidth = true,
         subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
             ProviderMain.class,
             InitCommand.class,
             FormatCommand.class,

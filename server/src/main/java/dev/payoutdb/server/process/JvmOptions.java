@@ -21,7 +21,16 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     public static List<String> getOptions(ProcessKind kind) {
-        return Stream.of("common", kind.name().toLowerCase(Locale.ROOT))
+        return readOptions("common", kind.name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns the options that every JVM of this project needs. */
+    public static List<String> getCommonOptions() {
+        return readOptions("common");
+    }
+
+    private static List<String> readOptions(String... fileNames) {
+        return Stream.of(fileNames)
                 .flatMap(name -> readLines(name).stream())
                 .filter(line -> line.startsWith("-"))
                 .toList();

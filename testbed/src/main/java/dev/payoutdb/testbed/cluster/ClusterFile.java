@@ -22,7 +22,6 @@ public record ClusterFile(
         String providerUrl,
         String providerToken,
         int shardCount,
-        String proxyControlUrl,
         String proxyToken,
         NetworkFaults faults,
         List<ClusterProcess> processes) {
@@ -69,7 +68,6 @@ public record ClusterFile(
                 providerUrl,
                 providerToken,
                 shardCount,
-                proxyControlUrl,
                 proxyToken,
                 newFaults,
                 newProcesses);

@@ -18,6 +18,7 @@ public final class ClusterOptions {
     final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     final Map<String, String> providerSettings = new LinkedHashMap<>();
     final Map<String, String> cpuLists = new LinkedHashMap<>();
+    final Map<String, String> jvmOptions = new LinkedHashMap<>();
 
     @Nullable
     Integer shardCount;
@@ -137,6 +138,13 @@ public final class ClusterOptions {
     @CanIgnoreReturnValue
     public ClusterOptions putCpuList(String nameGlob, String cpuList) {
         cpuLists.put(nameGlob, cpuList);
+        return this;
+    }
+
+    /** Appends space-separated JVM {@code options} to those of each process whose name matches {@code nameGlob}. */
+    @CanIgnoreReturnValue
+    public ClusterOptions putJvmOptions(String nameGlob, String options) {
+        jvmOptions.put(nameGlob, options);
         return this;
     }
 

@@ -1,6 +1,8 @@
 package dev.payoutdb.testbed.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param shard null except for a node
  * @param pid null while the process is stopped
  * @param startId distinguishes this process from a later one with the same {@code pid}
+ * @param monitoringUrl the base URL of the health check, and of a product process's metrics
  */
 public record ClusterProcess(
         String name,
@@ -21,7 +24,8 @@ public record ClusterProcess(
         @Nullable Long pid,
         @Nullable String startId,
         Path dataDirectory,
-        Path logFile) {
+        Path logFile,
+        String monitoringUrl) {
     public static final String NODE = "node";
     public static final String WITNESS = "witness";
     public static final String GATEWAY = "gateway";
@@ -30,7 +34,26 @@ public record ClusterProcess(
     public static final String PROVIDER = "provider";
     public static final String PROXY = "proxy";
 
-    ClusterProcess withPid(@Nullable Long newPid, @Nullable String newStartId) {
-        return new ClusterProcess(name, kind, site, shard, newPid, newStartId, dataDirectory, logFile);
+    /** Returns whether the process exists now, paused or not. */
+    @JsonIgnore
+    public boolean isRunning() {
+        return findOsProcess().filter(OsProcess::isRunning).isPresent();
+    }
+
+    Optional<OsProcess> findOsProcess() {
+        return pid == null || startId == null ? Optional.empty() : Optional.of(new OsProcess(pid, startId));
+    }
+
+    ClusterProcess withOsProcess(@Nullable OsProcess process) {
+        return new ClusterProcess(
+                name,
+                kind,
+                site,
+                shard,
+                process == null ? null : process.pid(),
+                process == null ? null : process.startId(),
+                dataDirectory,
+                logFile,
+                monitoringUrl);
     }
 }

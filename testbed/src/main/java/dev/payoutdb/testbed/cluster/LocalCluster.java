@@ -1,9 +1,18 @@
 package dev.payoutdb.testbed.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.payoutdb.testbed.cluster.OsProcess.Signal;
+import dev.payoutdb.testbed.proxy.NetworkFaults;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
+import dev.payoutdb.testbed.proxy.NetworkFaults.Partition;
 import dev.payoutdb.testbed.proxy.NetworkFaults.ReplicationLimit;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * A whole deployment on this machine: real processes in three simulated sites, behind the fault proxy.
@@ -17,110 +26,211 @@ public final class LocalCluster implements AutoCloseable {
     public static final String WEST = "west";
     public static final String CENTRAL = "central";
 
+    private final ClusterDirectory directory;
+    private final ProcessSupervisor supervisor;
+    private final NetworkController network;
+    private final ClusterLifecycle lifecycle;
+
+    private LocalCluster(ClusterDirectory directory) {
+        this.directory = directory;
+        supervisor = new ProcessSupervisor(directory);
+        network = new NetworkController(directory);
+        lifecycle = new ClusterLifecycle(directory, supervisor, network);
+    }
+
     /** Creates or resumes a cluster, and returns when every shard serves from east with its witnesses readmitted. */
     public static LocalCluster up(ClusterOptions options) {
-        throw new UnsupportedOperationException();
+        LocalCluster cluster = new LocalCluster(ClusterDirectory.create(options.directory));
+        cluster.lifecycle.start(options);
+        return cluster;
     }
 
     /** Returns a handle to the cluster in {@code directory}. Closing that handle does not stop the cluster. */
     public static LocalCluster attach(Path directory) {
-        throw new UnsupportedOperationException();
+        ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+        clusterDirectory.checkClusterExists();
+        return new LocalCluster(clusterDirectory);
+    }
+
+    /** Index 0 is the first primary and 1 the first standby, in west. 2 and 3 are in east, and 4 is in west. */
+    public static String getNodeName(int shard, int index) {
+        return "node-" + shard + "-" + index;
     }
 
     public Path getDirectory() {
-        throw new UnsupportedOperationException();
+        return directory.getRoot();
     }
 
     /** Reads the current cluster.json. */
     public ClusterFile getClusterFile() {
-        throw new UnsupportedOperationException();
+        return directory.readClusterFile();
+    }
+
+    /** Returns a client of the router in {@code site}, with the operator's credential. */
+    public ClusterApi createOperatorApi(String site) {
+        ClusterFile file = getClusterFile();
+        return new ClusterApi(file.getApiUrl(site), file.operatorToken());
+    }
+
+    public ClusterApi createProviderApi() {
+        ClusterFile file = getClusterFile();
+        return new ClusterApi(file.providerUrl(), file.providerToken());
     }
 
     /** Returns whether the process exists, paused or not. */
     public boolean isRunning(String name) {
-        throw new UnsupportedOperationException();
+        return getClusterFile().getProcess(name).isRunning();
     }
 
     /** Sends SIGKILL. Peers see their connections close. */
     public void kill(String... targets) {
-        throw new UnsupportedOperationException();
+        kill(Death.RESET, targets);
     }
 
     /** Sends SIGKILL. {@link Death#SILENT} hides it from the peers, as a power loss does. */
     public void kill(Death death, String... targets) {
-        throw new UnsupportedOperationException();
+        List<String> names = resolveTargets(targets);
+        // The proxy goes first. Otherwise it would forward the resets, and the bytes that it holds.
+        network.updateFaults(faults -> faults.markDead(names, death));
+        supervisor.kill(names);
     }
 
     /** Kills the processes and deletes their disks. */
     public void destroy(String... targets) {
-        throw new UnsupportedOperationException();
+        destroy(Death.RESET, targets);
     }
 
     public void destroy(Death death, String... targets) {
-        throw new UnsupportedOperationException();
+        kill(death, targets);
+        resolveTargets(targets).forEach(name -> ClusterDirectory.deleteRecursively(directory.getDataDirectory(name)));
     }
 
     /** Sends SIGTERM and waits for the exit. */
     public void terminate(String... targets) {
-        throw new UnsupportedOperationException();
+        supervisor.terminate(resolveTargets(targets));
     }
 
     /** Sends SIGSTOP. */
     public void pause(String... targets) {
-        throw new UnsupportedOperationException();
+        List<String> names = resolveTargets(targets);
+        checkArgument(
+                names.stream().anyMatch(this::isRunning), "Cannot pause %s: not running", String.join(", ", targets));
+        supervisor.sendSignal(Signal.STOP, names);
     }
 
     /** Sends SIGCONT. */
     public void resume(String... targets) {
-        throw new UnsupportedOperationException();
+        supervisor.sendSignal(Signal.CONT, resolveTargets(targets));
     }
 
     /** Starts those of the processes that are not running, and waits until they listen. */
     public void start(String... targets) {
-        throw new UnsupportedOperationException();
+        checkUp();
+        List<String> names = resolveTargets(targets).stream()
+                .filter(name -> !isRunning(name))
+                .toList();
+        network.updateFaults(faults -> faults.markAlive(names));
+        supervisor.launch(names);
+        supervisor.awaitHealthy(names);
     }
 
     /** Silently blocks the traffic between two targets, in addition to earlier partitions. */
     public void partition(String first, String second) {
-        throw new UnsupportedOperationException();
+        addPartitions(List.of(new Partition(first, second), new Partition(second, first)));
     }
 
     /** Silently blocks what {@code source} sends to {@code destination}. */
     public void partitionOneWay(String source, String destination) {
-        throw new UnsupportedOperationException();
+        addPartitions(List.of(new Partition(source, destination)));
     }
 
     /** Ends every partition. Replication limits stay. */
     public void heal() {
-        throw new UnsupportedOperationException();
+        checkUp();
+        network.updateFaults(NetworkFaults::removePartitions);
     }
 
     public void stallReplication(ReplicationScope scope) {
-        throw new UnsupportedOperationException();
+        limitReplication(scope, ReplicationLimit.STALLED);
     }
 
     public void limitReplication(ReplicationScope scope, ReplicationLimit limit) {
-        throw new UnsupportedOperationException();
+        checkUp();
+        List<String> followers = getClusterFile()
+                .getProcessNames(process -> process.kind().equals(ClusterProcess.NODE)
+                        && (scope.shard() == null || scope.shard().equals(process.shard()))
+                        && (scope.follower() == null || scope.follower().equals(process.name())));
+        checkArgument(
+                !followers.isEmpty(),
+                "No node matches shard=%s and node=%s",
+                Objects.toString(scope.shard(), "any"),
+                Objects.toString(scope.follower(), "any"));
+        network.updateFaults(faults -> faults.withReplicationLimit(followers, limit));
     }
 
     /** Removes the stall, the delay and the bandwidth limit. */
     public void resumeReplication(ReplicationScope scope) {
-        throw new UnsupportedOperationException();
+        limitReplication(scope, ReplicationLimit.NONE);
     }
 
-    /** Waits until every shard has a primary that accepts writes, in any site, with all witnesses readmitted. */
+    /** Waits until every shard has a primary that accepts writes, in any site, which every running node follows, and which has readmitted every running witness. */
     public void awaitReady() {
-        throw new UnsupportedOperationException();
+        new ClusterReadiness(getClusterFile(), false).awaitReady();
+    }
+
+    /** Switches each primary over to its shard's first node, and waits as {@link #up} does. All processes must run. */
+    public void failBack() {
+        new ClusterReadiness(getClusterFile(), true).awaitReady();
     }
 
     /** Stops every process in good order. The data stays. */
     public void down() {
-        throw new UnsupportedOperationException();
+        lifecycle.stop();
     }
 
     /** Stops the cluster if this handle started it and it is not detached. */
     @Override
     public void close() {
-        throw new UnsupportedOperationException();
+        if (lifecycle.isOwner()) {
+            down();
+        }
+    }
+
+    private void addPartitions(List<Partition> partitions) {
+        checkUp();
+        ClusterFile file = getClusterFile();
+        for (Partition partition : partitions) {
+            for (String name : resolveTargets(partition.source(), partition.destination())) {
+                checkArgument(
+                        file.getProcess(name).site() != null,
+                        "Cannot partition %s, whose traffic does not pass the proxy",
+                        name);
+            }
+            checkArgument(
+                    !partition.source().equals(partition.destination()),
+                    "Cannot partition %s from itself",
+                    partition.source());
+        }
+        network.updateFaults(faults -> faults.addPartitions(partitions));
+    }
+
+    private List<String> resolveTargets(String... targets) {
+        ClusterFile file = getClusterFile();
+        Set<String> names = new LinkedHashSet<>();
+        for (String target : targets) {
+            checkArgument(
+                    !target.equals(ClusterProcess.PROXY), "The proxy injects the faults, and cannot be their target");
+            List<String> siteProcesses = file.getProcessNames(process -> target.equals(process.site()));
+            names.addAll(
+                    siteProcesses.isEmpty() ? List.of(file.getProcess(target).name()) : siteProcesses);
+        }
+        return List.copyOf(names);
+    }
+
+    private void checkUp() {
+        if (!isRunning(ClusterProcess.PROXY)) {
+            throw new ClusterException(
+                    "The cluster is not up. Start it with: payoutdb cluster up --dir " + directory.getRoot());
+        }
     }
 }

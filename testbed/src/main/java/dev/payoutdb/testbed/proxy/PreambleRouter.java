@@ -44,7 +44,8 @@ final class PreambleRouter extends ByteToMessageDecoder {
     private Route parseRoute(String line) {
         String[] fields = line.split(" ", -1);
         checkArgument(fields.length == 4, "preamble=%s must have 4 fields", line);
-        String source = fields[1];
+        // Each of a router's event loops is a peer of its own, as in router-east#3.
+        String source = fields[1].replaceFirst("#.*", "");
         ProxyConfig.Endpoint destination = config.endpoints().get(fields[2]);
         checkArgument(
                 config.endpoints().containsKey(source) && destination != null,

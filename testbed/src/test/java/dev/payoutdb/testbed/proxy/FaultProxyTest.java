@@ -242,7 +242,7 @@ class FaultProxyTest {
     }
 
     private static byte[] createPreamble(String lane) {
-        return "PAYOUTDB/1 %s %s %s\n".formatted(CLIENT, SERVER, lane).getBytes(US_ASCII);
+        return "PAYOUTDB/1 %s#1 %s %s\n".formatted(CLIENT, SERVER, lane).getBytes(US_ASCII);
     }
 
     private static byte[] createRandomBytes(int length) {

@@ -1,0 +1,153 @@
+package dev.payoutdb.testbed.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.payoutdb.testbed.cluster.OsProcess.Signal;
+import dev.payoutdb.testbed.proxy.NetworkFaults;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and stops a whole cluster, each kind of process in its turn. */
+final class ClusterLifecycle {
+    private static final int MAX_PORT = 65_535;
+
+    /** Routers stop taking payouts first. Gateways then drain, which needs the nodes, the witnesses and the provider. */
+    private static final List<List<String>> STOP_ORDER = List.of(
+            List.of(ClusterProcess.ROUTER),
+            List.of(ClusterProcess.GATEWAY),
+            List.of(ClusterProcess.NODE),
+            List.of(ClusterProcess.WITNESS, ClusterProcess.COORDINATOR, ClusterProcess.PROVIDER, ClusterProcess.PROXY));
+
+    private final ClusterDirectory directory;
+    private final ProcessSupervisor supervisor;
+    private final NetworkController network;
+    private @Nullable PortRange reservedPorts;
+    private @Nullable ClusterWatchdog watchdog;
+
+    ClusterLifecycle(ClusterDirectory directory, ProcessSupervisor supervisor, NetworkController network) {
+        this.directory = directory;
+        this.supervisor = supervisor;
+        this.network = network;
+    }
+
+    /** Starts the cluster. After a failure, none of its processes is left. */
+    void start(ClusterOptions options) {
+        try {
+            // Once the proxy runs, a concurrent start of the same directory is refused.
+            ClusterFile file = directory.callLocked(() -> install(options));
+            startProcesses(file, options.progressListener);
+        } catch (RuntimeException exception) {
+            if (watchdog != null) {
+                supervisor.abort();
+            }
+            releaseOwnership();
+            throw exception;
+        }
+        if (options.detached) {
+            releaseOwnership();
+        }
+    }
+
+    boolean isOwner() {
+        return watchdog != null;
+    }
+
+    void stop() {
+        ClusterFile file = directory.readClusterFile();
+        supervisor.sendSignal(Signal.CONT, file.getProcessNames(_ -> true));
+        network.updateFaults(faults -> new NetworkFaults(List.of(), Map.of(), faults.deadProcesses()));
+        for (List<String> kinds : STOP_ORDER) {
+            supervisor.terminate(file.getProcessNames(process -> kinds.contains(process.kind())));
+        }
+        network.updateFaults(_ -> NetworkFaults.NONE);
+        releaseOwnership();
+    }
+
+    private ClusterFile install(ClusterOptions options) {
+        checkStopped();
+        ClusterSpec spec = choosePorts(readSpec(options));
+        try {
+            new ClusterInstaller(directory, spec).install();
+            watchdog = new ClusterWatchdog(directory, supervisor);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot set up the cluster in " + directory.getRoot(), exception);
+        }
+        supervisor.launch(List.of(ClusterProcess.PROXY));
+        return directory.readClusterFile();
+    }
+
+    private void checkStopped() {
+        List<String> running = directory.hasClusterFile()
+                ? directory.readClusterFile().getProcessNames(ClusterProcess::isRunning)
+                : List.of();
+        if (!running.isEmpty()) {
+            throw new ClusterException(
+                    "The cluster in %s is already up, with %d processes. Stop it with: payoutdb cluster down --dir %s"
+                            .formatted(directory.getRoot(), running.size(), directory.getRoot()));
+        }
+    }
+
+    private ClusterSpec readSpec(ClusterOptions options) {
+        Optional<ClusterSpec> stored = directory.findSpec();
+        if (stored.isPresent() && !stored.get().formatPending()) {
+            return stored.get().applyOptions(options);
+        }
+        if (stored.isEmpty() && Files.exists(directory.getDataRoot())) {
+            throw new ClusterException("%s exists, but does not belong to a local cluster. Use another directory."
+                    .formatted(directory.getDataRoot()));
+        }
+        return ClusterSpec.create(options);
+    }
+
+    private ClusterSpec choosePorts(ClusterSpec spec) {
+        int portCount = ClusterLayout.countPorts(spec);
+        if (spec.basePort() == ClusterSpec.NO_PORT) {
+            reservedPorts = PortRange.reserve(portCount);
+            return spec.withBasePort(reservedPorts.getBasePort());
+        }
+        int maxBasePort = MAX_PORT - portCount + 1;
+        checkArgument(
+                spec.basePort() >= 1 && spec.basePort() <= maxBasePort,
+                "basePort must be 1 to %s, because the cluster needs %s ports, but was %s",
+                maxBasePort,
+                portCount,
+                spec.basePort());
+        PortRange.findBusyPort(spec.basePort(), portCount).ifPresent(port -> {
+            throw new ClusterException(
+                    "Port %d is in use, and the cluster needs ports %d to %d. Choose others with --base-port."
+                            .formatted(port, spec.basePort(), spec.basePort() + portCount - 1));
+        });
+        return spec;
+    }
+
+    private void startProcesses(ClusterFile file, Consumer<String> progressListener) {
+        List<String> nodes = file.getProcessNames(process -> process.kind().equals(ClusterProcess.NODE));
+        List<String> services = file.getProcessNames(process -> !process.kind().equals(ClusterProcess.NODE));
+        progressListener.accept("Starting %d processes: proxy, provider, coordinators, witnesses, gateways and routers"
+                .formatted(services.size()));
+        supervisor.launch(services);
+        supervisor.awaitHealthy(services);
+        progressListener.accept("Starting %d nodes".formatted(nodes.size()));
+        supervisor.launch(nodes);
+        supervisor.awaitHealthy(nodes);
+        progressListener.accept("Waiting until every shard serves from east");
+        new ClusterReadiness(directory.readClusterFile(), true).awaitReady();
+    }
+
+    private void releaseOwnership() {
+        if (watchdog != null) {
+            watchdog.cancel();
+            watchdog = null;
+        }
+        if (reservedPorts != null) {
+            reservedPorts.close();
+            reservedPorts = null;
+        }
+    }
+}

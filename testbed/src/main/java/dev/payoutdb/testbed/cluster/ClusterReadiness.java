@@ -1,0 +1,143 @@
+package dev.payoutdb.testbed.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Waits, through the routers' API, until a cluster can serve and can survive its next fault. */
+final class ClusterReadiness {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final List<String> WRITABLE_STATES = List.of("serving", "awaiting_sign_off");
+    private static final List<String> SETTLED_ROLES = List.of("primary", "standby", "replica");
+
+    /** Why the cluster is not ready, and the process whose log is the most likely to explain it. */
+    private record Obstacle(String processName, String description) {}
+
+    private final ClusterFile file;
+    private final List<ClusterProcess> runningProcesses;
+    private final Set<String> runningNames;
+    private final boolean failBack;
+
+    /**
+     * Considers the processes that have been started and not stopped.
+     *
+     * @param failBack whether to move each primary to its shard's first node
+     */
+    ClusterReadiness(ClusterFile file, boolean failBack) {
+        this.file = file;
+        this.failBack = failBack;
+        runningProcesses = file.processes().stream()
+                .filter(process -> failBack || process.isRunning())
+                .toList();
+        runningNames = runningProcesses.stream().map(ClusterProcess::name).collect(Collectors.toSet());
+    }
+
+    void awaitReady() {
+        List<Obstacle> obstacles = new ArrayList<>();
+        boolean ready = Polling.waitUntil(TIMEOUT, POLL_INTERVAL, () -> {
+            ProcessSupervisor.checkRunning(runningProcesses);
+            obstacles.clear();
+            findObstacle().ifPresent(obstacles::add);
+            return obstacles.isEmpty();
+        });
+        if (!ready) {
+            Obstacle obstacle = obstacles.getFirst();
+            throw ProcessSupervisor.createFailure(
+                    file.getProcess(obstacle.processName()),
+                    "is not ready after %d s: %s".formatted(TIMEOUT.toSeconds(), obstacle.description()));
+        }
+    }
+
+    private Optional<Obstacle> findObstacle() {
+        List<ClusterProcess> routers = runningProcesses.stream()
+                .filter(process -> process.kind().equals(ClusterProcess.ROUTER))
+                .toList();
+        if (routers.isEmpty()) {
+            throw new ClusterException("No router is running, so the state of the shards is unknown");
+        }
+        return findUnsyncedCoordinator()
+                .or(() -> routers.stream()
+                        .flatMap(router -> findObstacle(router).stream())
+                        .findFirst());
+    }
+
+    /** A single coordinator has no quorum to sync with. */
+    private Optional<Obstacle> findUnsyncedCoordinator() {
+        List<ClusterProcess> coordinators = runningProcesses.stream()
+                .filter(process -> process.kind().equals(ClusterProcess.COORDINATOR))
+                .toList();
+        return coordinators.stream()
+                .filter(coordinator -> coordinators.size() > 1 && !HealthChecks.isReady(coordinator))
+                .map(coordinator -> new Obstacle(coordinator.name(), "it has not joined the ZooKeeper quorum"))
+                .findFirst();
+    }
+
+    private Optional<Obstacle> findObstacle(ClusterProcess router) {
+        ClusterApi api = new ClusterApi(file.getApiUrl(requireNonNull(router.site())), file.operatorToken());
+        try {
+            List<JsonNode> shards = api.listAll("/v1/shards");
+            Optional<Obstacle> obstacle = shards.stream()
+                    .flatMap(shard -> findObstacle(shard).stream())
+                    .findFirst();
+            List<JsonNode> misplaced = shards.stream()
+                    .filter(shard -> !shard.path("primary").asText().equals(getFirstNode(shard)))
+                    .toList();
+            if (obstacle.isPresent() || !failBack || misplaced.isEmpty()) {
+                return obstacle;
+            }
+            misplaced.parallelStream().forEach(shard -> requestFailback(api, shard));
+            return Optional.of(new Obstacle(getFirstNode(misplaced.getFirst()), "it is not the primary"));
+        } catch (ClusterException exception) {
+            return Optional.of(new Obstacle(router.name(), String.valueOf(exception.getMessage())));
+        }
+    }
+
+    private Optional<Obstacle> findObstacle(JsonNode shard) {
+        String primary = shard.path("primary").asText(getFirstNode(shard));
+        String state = shard.path("state").asText();
+        if (!WRITABLE_STATES.contains(state) || !runningNames.contains(primary)) {
+            return Optional.of(new Obstacle(primary, "its shard has state=" + state));
+        }
+        for (JsonNode witness : shard.path("witnesses")) {
+            String name = witness.path("name").asText();
+            if (runningNames.contains(name)
+                    && !(witness.path("reachable").asBoolean()
+                            && witness.path("readmitted").asBoolean())) {
+                return Optional.of(new Obstacle(name, primary + " has not readmitted it"));
+            }
+        }
+        for (JsonNode node : shard.path("nodes")) {
+            String name = node.path("name").asText();
+            String role = node.path("role").asText();
+            boolean settled = SETTLED_ROLES.contains(role)
+                    && !node.path("candidate").asBoolean()
+                    && node.path("epoch").asLong() == shard.path("epoch").asLong();
+            if (runningNames.contains(name) && !settled) {
+                return Optional.of(
+                        new Obstacle(name, "it does not follow %s, and has role=%s".formatted(primary, role)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static void requestFailback(ClusterApi api, JsonNode shard) {
+        Map<String, Object> request = Map.of(
+                "expected_epoch", shard.path("epoch").asLong(),
+                "target", getFirstNode(shard),
+                "reason", "cluster up starts every primary in east");
+        api.post("/v1/shards/%d/switchover".formatted(shard.path("shard").asInt()), request)
+                .requireSuccess();
+    }
+
+    private static String getFirstNode(JsonNode shard) {
+        return LocalCluster.getNodeName(shard.path("shard").asInt(), 0);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.payoutdb.testbed.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored options of a cluster, from which every other configuration file is generated at each start.
+ *
+ * @param formatPending true until the first start has formatted every disk
+ * @param basePort {@link #NO_PORT} until a range has been chosen
+ * @param providerUrl the external provider, or null for the simulated one
+ */
+record ClusterSpec(
+        String clusterId,
+        boolean formatPending,
+        int shardCount,
+        WitnessLayout witnessLayout,
+        int shardsPerWitnessGroup,
+        int basePort,
+        @Nullable String providerUrl,
+        String providerToken,
+        boolean manualSignOff,
+        int routerLoopCount,
+        boolean latencyEnabled,
+        Map<String, Long> settings,
+        Map<String, String> providerSettings,
+        Map<String, String> cpuLists,
+        Map<String, String> jvmOptions) {
+    static final int NO_PORT = 0;
+    private static final int DEFAULT_SHARD_COUNT = 2;
+    private static final int DEFAULT_SHARDS_PER_WITNESS_GROUP = 10;
+    private static final int MAX_SHARD_COUNT = 400;
+    private static final int SHARDS_PER_ROUTER_LOOP = 5;
+
+    ClusterSpec {
+        checkArgument(
+                shardCount >= 1 && shardCount <= MAX_SHARD_COUNT,
+                "shardCount must be 1 to %s, was %s",
+                MAX_SHARD_COUNT,
+                shardCount);
+        checkArgument(shardsPerWitnessGroup >= 1, "shardsPerWitnessGroup must be >= 1, was %s", shardsPerWitnessGroup);
+    }
+
+    static ClusterSpec create(ClusterOptions options) {
+        int shardCount = requireNonNullElse(options.shardCount, DEFAULT_SHARD_COUNT);
+        int maxLoopCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        return new ClusterSpec(
+                        "local-" + createRandomHex(4),
+                        true,
+                        shardCount,
+                        requireNonNullElse(options.witnessLayout, WitnessLayout.THREE_SITES),
+                        requireNonNullElse(options.shardsPerWitnessGroup, DEFAULT_SHARDS_PER_WITNESS_GROUP),
+                        NO_PORT,
+                        null,
+                        createToken(),
+                        false,
+                        Math.clamp(Math.ceilDiv(shardCount, SHARDS_PER_ROUTER_LOOP), 1, maxLoopCount),
+                        true,
+                        Map.of(),
+                        Map.of(),
+                        Map.of(),
+                        Map.of())
+                .applyOptions(options);
+    }
+
+    static String createToken() {
+        return createRandomHex(32);
+    }
+
+    ClusterSpec applyOptions(ClusterOptions options) {
+        checkUnchanged("shardCount", shardCount, options.shardCount);
+        checkUnchanged("witnessLayout", witnessLayout, options.witnessLayout);
+        checkUnchanged("shardsPerWitnessGroup", shardsPerWitnessGroup, options.shardsPerWitnessGroup);
+        Map<String, Long> newSettings = new TreeMap<>(settings);
+        options.settings.forEach(
+                (setting, value) -> newSettings.put(setting.name().toLowerCase(Locale.ROOT), value));
+        return new ClusterSpec(
+                clusterId,
+                formatPending,
+                shardCount,
+                witnessLayout,
+                shardsPerWitnessGroup,
+                requireNonNullElse(options.basePort, basePort),
+                options.providerUrl == null ? providerUrl : options.providerUrl,
+                requireNonNullElse(options.providerToken, providerToken),
+                requireNonNullElse(options.manualSignOff, manualSignOff),
+                requireNonNullElse(options.routerLoopCount, routerLoopCount),
+                requireNonNullElse(options.latencyEnabled, latencyEnabled),
+                newSettings,
+                mergeMaps(providerSettings, options.providerSettings),
+                mergeMaps(cpuLists, options.cpuLists),
+                mergeMaps(jvmOptions, options.jvmOptions));
+    }
+
+    ClusterSpec withBasePort(int newBasePort) {
+        return with(formatPending, newBasePort);
+    }
+
+    ClusterSpec markFormatted() {
+        return with(false, basePort);
+    }
+
+    private ClusterSpec with(boolean newFormatPending, int newBasePort) {
+        return new ClusterSpec(
+                clusterId,
+                newFormatPending,
+                shardCount,
+                witnessLayout,
+                shardsPerWitnessGroup,
+                newBasePort,
+                providerUrl,
+                providerToken,
+                manualSignOff,
+                routerLoopCount,
+                latencyEnabled,
+                settings,
+                providerSettings,
+                cpuLists,
+                jvmOptions);
+    }
+
+    private static void checkUnchanged(String name, Object stored, @Nullable Object requested) {
+        if (requested != null && !requested.equals(stored)) {
+            throw new ClusterException("The cluster has %s=%s, which cannot change to %s. Use another directory."
+                    .formatted(name, stored, requested));
+        }
+    }
+
+    private static Map<String, String> mergeMaps(Map<String, String> stored, Map<String, String> requested) {
+        Map<String, String> merged = new LinkedHashMap<>(stored);
+        merged.putAll(requested);
+        return merged;
+    }
+
+    private static String createRandomHex(int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.payoutdb.testbed.demo;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.FormatMethod;
+import dev.payoutdb.testbed.history.ApiModel.Ledger;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.util.Locale;
+
+/** Prints the demo's progress, with the seconds since its start. */
+final class DemoOutput {
+    private static final String INDENT = " ".repeat(10);
+
+    private final PrintWriter writer;
+    private final long startNanos = System.nanoTime();
+
+    DemoOutput(PrintWriter writer) {
+        this.writer = writer;
+    }
+
+    void printHeading(String heading) {
+        writer.println();
+        writer.println(heading);
+        writer.flush();
+    }
+
+    @FormatMethod
+    void printStep(String format, Object... arguments) {
+        writer.printf(
+                Locale.ROOT,
+                "%6.1f s  %s%n",
+                (System.nanoTime() - startNanos) / 1e9,
+                String.format(Locale.ROOT, format, arguments));
+        writer.flush();
+    }
+
+    void printIndented(String text) {
+        text.lines().forEach(line -> writer.println(INDENT + line));
+        writer.flush();
+    }
+
+    void printLedger(Ledger ledger) {
+        printStep(
+                "Gap ledger %s lists %,d payouts from log positions %,d to %,d:",
+                ledger.id(), ledger.getEntryCount(), ledger.replayPosition() + 1, ledger.endPosition());
+        printIndented("  %-14s %-10s %8s %20s".formatted("STATUS", "STATE", "COUNT", "AMOUNT"));
+        for (JsonNode total : ledger.totals()) {
+            printIndented(String.format(
+                    Locale.ROOT,
+                    "  %-14s %-10s %,8d %,16.2f %s",
+                    total.path("status").asText(),
+                    total.path("state").asText(),
+                    total.path("count").asLong(),
+                    new BigDecimal(total.path("amount").asText()),
+                    total.path("currency").asText()));
+        }
+    }
+}

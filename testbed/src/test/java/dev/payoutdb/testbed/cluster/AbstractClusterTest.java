@@ -1,0 +1,76 @@
+package dev.payoutdb.testbed.cluster;
+
+import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.testbed.cluster.ClusterApi.Reply;
+import dev.payoutdb.testbed.history.Tally;
+import dev.payoutdb.testbed.history.Verdict;
+import dev.payoutdb.testbed.load.Load;
+import dev.payoutdb.testbed.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a cluster of real processes. A failed test keeps its directory, with every process's log. */
+abstract class AbstractClusterTest {
+    static final String FIRST_PRIMARY = "node-0-0";
+    static final String FIRST_STANDBY = "node-0-1";
+    static final int PAYROLL_SIZE = 1_000;
+    private static final long SEED = 1;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    LocalCluster cluster;
+    Scenario scenario;
+
+    @AfterEach
+    void stopCluster() {
+        try (LocalCluster _ = cluster) {
+            if (scenario != null) {
+                scenario.close();
+            }
+        }
+    }
+
+    ClusterOptions createOptions() {
+        return new ClusterOptions(directory).setShardCount(1);
+    }
+
+    void startCluster(ClusterOptions options) throws IOException {
+        cluster = LocalCluster.up(options);
+        scenario = new Scenario(cluster, SEED);
+    }
+
+    Load startLoad() {
+        return scenario.startLoad(100, 100);
+    }
+
+    long getEpoch() {
+        return scenario.getShard(0).epoch();
+    }
+
+    void payNewPayroll() {
+        scenario.awaitPaidOnce(scenario.submitNewPayroll(PAYROLL_SIZE, 0));
+    }
+
+    /** Posts an operator's request through west, which every test leaves running. */
+    Reply postAsOperator(String path, Map<String, ?> body) {
+        return cluster.createOperatorApi(WEST).post(path, body);
+    }
+
+    /** Asserts that no promise is broken, and that every payout is paid or declined. */
+    void assertPromisesKept() {
+        Verdict verdict = scenario.checkHistory();
+        assertThat(verdict.isPassed() && verdict.isSettled())
+                .as(verdict.format())
+                .isTrue();
+        assertThat(verdict.getCount(Tally.UNCERTAIN) + verdict.getCount(Tally.UNRESOLVED))
+                .as(verdict.format())
+                .isZero();
+    }
+}
