@@ -38,6 +38,8 @@ public enum Setting {
     PRIMARY_READ_SHARE_PERCENT(30),
     /** 1 lets a lagging follower answer for rows that have not changed since its position. 0 is for measurement. */
     CHANGE_STREAM_ENABLED(1),
+    /** 1 lets a router reuse an answer for later reads that the same proof satisfies. 0 is for measurement. */
+    READ_CACHE_ENABLED(1),
     /** A gateway keeps the receipts of the batches within this many log positions of a shard's newest batch. */
     RECEIPT_RETENTION_POSITIONS(2_000_000),
     /**

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.state.StateView;
 import dev.payoutdb.server.state.TokenCheck;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,13 @@ final class ReadEvaluator {
         return switch (decide(read, tokenCheck, nowNanos)) {
             case WAIT -> null;
             case REFUSE -> createRefusal(read.query, tokenCheck);
-            case SERVE, SERVE_UNCHANGED -> serve(read, nowNanos);
+            case SERVE -> serve(read, state.getApplied().getPosition(), prover.getProvenTime(), nowNanos);
+            case SERVE_UNCHANGED ->
+                serve(
+                        read,
+                        Math.max(state.getApplied().getPosition(), changes.getCoveredPosition()),
+                        changes.getCoveredTime(),
+                        nowNanos);
         };
     }
 
@@ -135,11 +142,15 @@ final class ReadEvaluator {
         };
     }
 
-    private ReadResult.@Nullable Builder serve(PendingRead read, long nowNanos) {
+    private ReadResult.@Nullable Builder serve(
+            PendingRead read, long currentPosition, ProvenTime provenTime, long nowNanos) {
         ReadQuery query = read.query;
         ReadResult.Builder result = ReadResult.newBuilder();
         if (findRows(query, result)) {
-            return result.setStatus(ReadResult.Status.FOUND);
+            provenTime.getStaleness(nowNanos, TimeUnit.MICROSECONDS).ifPresent(result::setStalenessUs);
+            return result.setStatus(ReadResult.Status.FOUND)
+                    .setCurrentEpoch(state.getApplied().getEpoch())
+                    .setCurrentPosition(currentPosition);
         }
         if (query.getKind() == ReadQuery.Kind.CLAIM && !state.areClaimsComplete()) {
             return result.setStatus(ReadResult.Status.UNAVAILABLE);

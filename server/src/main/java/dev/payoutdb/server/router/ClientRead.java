@@ -53,6 +53,22 @@ final class ClientRead {
             readPayoutOfAccount(key, accountId, callback);
             return;
         }
+        String accountHint = dispatcher.findAccountHint(key);
+        if (accountHint == null) {
+            readPayoutThroughClaim(key, callback);
+            return;
+        }
+        readPayoutOfAccount(key, accountHint, result -> {
+            if (result instanceof Result.Failure<StoredPayout> failure
+                    && failure.error().code() == ErrorCode.NOT_FOUND) {
+                readPayoutThroughClaim(key, callback);
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
+    private void readPayoutThroughClaim(String key, Consumer<Result<StoredPayout>> callback) {
         ShardRead read = createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, result -> {
             if (result.getStatus() == ReadResult.Status.FOUND) {
                 readPayoutOfAccount(key, result.getClaimAccountId(), callback);

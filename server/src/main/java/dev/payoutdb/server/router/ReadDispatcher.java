@@ -57,11 +57,13 @@ final class ReadDispatcher {
     private final EventLoop loop;
     private final NodeDirectory directory;
     private final ReplicaSelector selector;
+    private final ReadCache cache;
     private final Map<String, Batch> openBatchesByNode = new HashMap<>();
     private final List<Batch> unsentBatches = new ArrayList<>();
     private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
     private final Counter followerAnswers;
     private final Counter primaryAnswers;
+    private final Counter cacheAnswers;
     private final Map<ErrorCode, Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
     private final Counter hedges;
     private long nextRequestId;
@@ -73,15 +75,29 @@ final class ReadDispatcher {
         this.loop = environment.loop();
         this.directory = directory;
         this.selector = new ReplicaSelector(directory, environment.random());
+        this.cache = new ReadCache(directory);
         this.nextRequestId = environment.createRandomId();
         MeterRegistry metrics = environment.metrics();
         this.followerAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "replica");
         this.primaryAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "primary");
 
+        this.cacheAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "cache");
         this.hedges = metrics.counter("payoutdb.router.reads.hedged");
     }
 
+    /** See {@link ReadCache#findAccountHint}. */
+    @Nullable
+    String findAccountHint(String idempotencyKey) {
+        return cache.findAccountHint(idempotencyKey);
+    }
+
     void submit(ShardRead read) {
+        ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, loop.nanoTime()) : null;
+        if (cached != null) {
+            cacheAnswers.increment();
+            read.listener.onAnswer(cached.result(), cached.nodeName());
+            return;
+        }
         long nowMs = loop.monotonicMillis();
         read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
         if (++pendingCount > MAX_PENDING_COUNT) {
@@ -197,6 +213,11 @@ final class ReadDispatcher {
         switch (result.getStatus()) {
             case FOUND, NOT_FOUND -> {
                 finishRead(read);
+                if (result.getStatus() == ReadResult.Status.FOUND
+                        && ReadCache.isCacheable(read)
+                        && environment.getSetting(Setting.READ_CACHE_ENABLED) != 0) {
+                    cache.put(read, result, batch.node.name, batch.toPrimary, batch.sentAtNanos);
+                }
                 // A claim that exists is the first half of a read.
                 if (result.getClaimAccountId().isEmpty()) {
                     (batch.toPrimary ? primaryAnswers : followerAnswers).increment();

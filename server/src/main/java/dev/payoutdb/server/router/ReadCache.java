@@ -1,0 +1,108 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.core.proto.ReadResult;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recent answers for payouts and accounts, each with the proof under which it was given. An entry answers a later read
+ * only if that proof satisfies the read's token and staleness limit, so the cache needs no invalidation. It takes the
+ * reads of hot rows off the primaries, which a lagging follower cannot do because those rows have always changed.
+ */
+final class ReadCache {
+    /** Two slots for each hash: one for followers' answers, and one for primaries', which cost more to repeat. */
+    private static final int SLOT_COUNT = 1 << 15;
+    /** Keeps a read with only a token, or a very large budget, from seeing one answer for long. */
+    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** {@code result} reflects every commit before {@code provenNanos}, on the router's clock. */
+    record Entry(
+            String identifier, int shard, ReadResult result, String nodeName, long sentAtNanos, long provenNanos) {}
+
+    private final NodeDirectory directory;
+    private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
+
+    ReadCache(NodeDirectory directory) {
+        this.directory = directory;
+    }
+
+    static boolean isCacheable(ShardRead read) {
+        return read.kind == ReadQuery.Kind.PAYOUT || read.kind == ReadQuery.Kind.ACCOUNT;
+    }
+
+    /** Stores the FOUND {@code result} of a cacheable read that was sent at {@code sentAtNanos}. */
+    void put(ShardRead read, ReadResult result, String nodeName, boolean fromPrimary, long sentAtNanos) {
+        if (!result.hasStalenessUs()) {
+            return;
+        }
+        // The node measured the staleness after sentAtNanos, so this time is no later than the proven one.
+        long stalenessNanos = TimeUnit.MICROSECONDS.toNanos(result.getStalenessUs());
+        long provenNanos = sentAtNanos - stalenessNanos - stalenessNanos / ShardRead.CLOCK_DRIFT_DIVISOR;
+        String identifier = getIdentifier(read);
+        entries[getSlot(identifier) + (fromPrimary ? 1 : 0)] =
+                new Entry(identifier, read.shard, result, nodeName, sentAtNanos, provenNanos);
+    }
+
+    /** Returns the newest entry that satisfies the cacheable {@code read}, or null. */
+    @Nullable
+    Entry find(ShardRead read, long nowNanos) {
+        int slot = getSlot(getIdentifier(read));
+        Entry first = satisfies(entries[slot], read, nowNanos) ? entries[slot] : null;
+        Entry second = satisfies(entries[slot + 1], read, nowNanos) ? entries[slot + 1] : null;
+        return first == null || (second != null && second.provenNanos - first.provenNanos > 0) ? second : first;
+    }
+
+    private boolean satisfies(@Nullable Entry entry, ShardRead read, long nowNanos) {
+        if (entry == null
+                || nowNanos - entry.sentAtNanos > MAX_AGE_NANOS
+                || !entry.identifier.equals(getIdentifier(read))) {
+            return false;
+        }
+        ReadResult result = entry.result;
+        boolean sameRow = read.kind == ReadQuery.Kind.ACCOUNT
+                ? result.hasAccount()
+                : !result.hasAccount() && getPayoutAccountId(result).equals(read.accountId);
+        if (!sameRow || result.getCurrentEpoch() < directory.getEpoch(entry.shard)) {
+            return false;
+        }
+        // Only a node knows whether a record of an earlier epoch survived.
+        for (LogPoint point : read.tokenPoints) {
+            if (point.getEpoch() != result.getCurrentEpoch() || point.getPosition() > result.getCurrentPosition()) {
+                return false;
+            }
+        }
+        return read.maxStalenessMs == ShardRead.UNLIMITED
+                || nowNanos - entry.provenNanos <= 1_000 * read.convertLimitToUs(read.maxStalenessMs, nowNanos);
+    }
+
+    /**
+     * Returns the account of a payout that was read earlier, or null. It saves the lookup of the claim. It is a hint
+     * only, because a forced failover can discard a payout.
+     */
+    @Nullable
+    String findAccountHint(String idempotencyKey) {
+        int firstSlot = getSlot(idempotencyKey);
+        for (int slot = firstSlot; slot <= firstSlot + 1; slot++) {
+            Entry entry = entries[slot];
+            if (entry != null && entry.identifier.equals(idempotencyKey) && !entry.result.hasAccount()) {
+                return getPayoutAccountId(entry.result);
+            }
+        }
+        return null;
+    }
+
+    private static String getPayoutAccountId(ReadResult result) {
+        return result.getPayouts(0).getEvidence().getAccountId();
+    }
+
+    private static String getIdentifier(ShardRead read) {
+        return read.kind == ReadQuery.Kind.ACCOUNT ? read.accountId : read.idempotencyKey;
+    }
+
+    private static int getSlot(String identifier) {
+        return HashCommon.mix(identifier.hashCode()) & (SLOT_COUNT - 2);
+    }
+}
