@@ -13,7 +13,8 @@ import java.util.List;
  *     others are the addresses at which it reaches them. Among equally current members the last wins an election, so it
  *     should be the one in the third site.
  * @param clientPort the client port, which is bound to loopback
- * @param keyStoreFile this member's unencrypted PKCS#8 key and its certificate, in PEM
+ * @param keyStoreFile this member's unencrypted PKCS#8 key and its certificate, in PEM. The certificate must name
+ *     127.0.0.1, which the embedded client verifies.
  * @param trustStoreFile the certificate, in PEM, of an authority that signs coordinators' certificates and no others
  */
 public record EnsembleConfig(

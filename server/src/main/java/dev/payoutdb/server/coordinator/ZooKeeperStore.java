@@ -37,6 +37,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
 
     private static final int MAX_PENDING_OPERATIONS = 4_096;
     private static final long RETRY_DELAY_MS = 5;
+    private static final long FAILED_CONNECT_DELAY_MS = 100;
     private static final long MAINTENANCE_INTERVAL_MS = 10;
     private static final long CONTACT_INTERVAL_MS = 200;
 
@@ -231,6 +232,8 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
                     Thread.sleep(MAINTENANCE_INTERVAL_MS);
                 }
                 LOG.info("ZooKeeper memberIndex={} has left its quorum", config.memberIndex());
+            } else {
+                Thread.sleep(FAILED_CONNECT_DELAY_MS);
             }
         } finally {
             current.closeInBackground();

@@ -29,8 +29,8 @@ import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 
 /**
- * A {@link KeyValueStore} on RocksDB. A crash leaves a prefix of whole writes because there is one column family: a
- * batch goes into one memtable, and memtables enter the manifest oldest first.
+ * A {@link KeyValueStore} on RocksDB. A crash leaves a prefix of whole writes because a batch goes into one
+ * memtable, and atomic flushes enter the manifest in order.
  */
 public final class RocksKeyValueStore implements KeyValueStore {
     private static final String CURRENT_NAME = "current";

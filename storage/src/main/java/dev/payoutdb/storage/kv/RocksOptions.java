@@ -32,6 +32,8 @@ final class RocksOptions implements AutoCloseable {
                 .setPinL0FilterAndIndexBlocksInCache(true);
         databaseOptions
                 .setCreateIfMissing(true)
+                // RocksDB promises to recover a prefix of the writes without a log only with this option.
+                .setAtomicFlush(true)
                 .setTableFormatConfig(tableConfig)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(MEMTABLE_BYTES)

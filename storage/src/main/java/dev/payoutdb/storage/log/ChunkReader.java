@@ -8,7 +8,7 @@ import java.util.List;
 /** Reads chunks through an index, and merges the file reads of chunks that lie close together. */
 final class ChunkReader {
     /** Copying this many bytes of other shards' entries costs about as much as another system call. */
-    private static final int MAX_SKIPPED_BYTES = 16 << 10;
+    private static final int MAX_SKIPPED_BYTES = 2 << 10;
 
     private static final int MAX_READ_BYTES = 256 << 10;
 
