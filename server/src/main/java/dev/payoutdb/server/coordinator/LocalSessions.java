@@ -31,6 +31,8 @@ import org.apache.zookeeper.data.Stat;
 final class LocalSessions {
     static final int ABSENT_VERSION = -1;
 
+    private static final int ANY_VERSION = -1;
+    private static final String BARRIER_NAME = "barrier";
     private static final byte FORMAT_VERSION = 1;
     private static final long CONNECT_TIMEOUT_MS = 3_000;
 
@@ -109,7 +111,16 @@ final class LocalSessions {
 
     /** Commits an empty write. ZooKeeper's own sync is not a quorum operation, so a deposed leader can answer it. */
     void writeBarrier() throws KeeperException, InterruptedException {
-        writer.setData("/", new byte[0], -1);
+        while (true) {
+            try {
+                writer.setData("/" + BARRIER_NAME, new byte[] {FORMAT_VERSION}, ANY_VERSION);
+                return;
+            } catch (KeeperException.NoNodeException _) {
+                if (compareAndSet(BARRIER_NAME, ABSENT_VERSION, ByteString.EMPTY)) {
+                    return;
+                }
+            }
+        }
     }
 
     /** Closes the sessions on other threads, because closing a disconnected one waits for its reconnection delay. */
