@@ -211,7 +211,7 @@ public final class Gateway {
                     .setState(PullStatus.State.ABANDONED)
                     .build());
         }
-        table.raiseFloor(handover.getFloorSequence());
+        puller.raiseFloor(handover.getFloorSequence());
     }
 
     private void handleBatchQuery(ShardPuller puller, String peer, Envelope request) {

@@ -75,7 +75,7 @@ public final class HttpBankProvider implements BankProvider {
     private volatile Limits limits;
     /** Whether the last probe was answered, with credentials that the provider accepted. */
     private volatile boolean healthy;
-    /** The size that the provider stated, or half of one that got a 413. Like the next fields, confined to the context. */
+    /** The size that the provider stated, or half of one that got a 413. Guarded by this. */
     private int inferredRequestSize = Integer.MAX_VALUE;
 
     private boolean probing;
@@ -142,10 +142,9 @@ public final class HttpBankProvider implements BankProvider {
                         SUBMIT_TIMEOUT_MS)
                 .compose(reply -> {
                     if (reply.status() == STATUS_TOO_LARGE) {
-                        inferredRequestSize = Math.clamp(bodies.size() / 2, 1, inferredRequestSize);
-                    }
-                    if (reply.status() == STATUS_TOO_LARGE || reply.status() == STATUS_THROTTLED) {
-                        updateLimits(reply);
+                        updateLimits(reply, bodies.size() / 2);
+                    } else if (reply.status() == STATUS_THROTTLED) {
+                        updateLimits(reply, Integer.MAX_VALUE);
                     }
                     return decodeReply(reply, "receipts");
                 })
@@ -217,7 +216,7 @@ public final class HttpBankProvider implements BankProvider {
                     // The endpoint is optional, so a 404 also shows that the provider is up.
                     boolean answered = status != 0 && status != 401 && status != 403 && status < 500;
                     if (status == STATUS_OK) {
-                        updateLimits(result.result());
+                        updateLimits(result.result(), Integer.MAX_VALUE);
                     }
                     if (!answered) {
                         logProbeFailure(
@@ -236,12 +235,12 @@ public final class HttpBankProvider implements BankProvider {
         lastProbeFailure = reason;
     }
 
-    private void updateLimits(Reply reply) {
+    /** Adopts the limits in the headers of {@code reply}, or {@code maxRequestSize} if it states no size. */
+    private synchronized void updateLimits(Reply reply, int maxRequestSize) {
         Limits configured = config.limits();
         int statedRequestSize = reply.getIntHeader("Max-Payouts-Per-Request");
-        if (statedRequestSize > 0) {
-            inferredRequestSize = statedRequestSize;
-        }
+        inferredRequestSize =
+                statedRequestSize > 0 ? statedRequestSize : Math.clamp(maxRequestSize, 1, inferredRequestSize);
         int statedRate = reply.getIntHeader("Max-Requests-Per-Second");
         int configuredRate = configured.maxRequestsPerSecond();
         limits = new Limits(

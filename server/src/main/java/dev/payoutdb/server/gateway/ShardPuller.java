@@ -135,6 +135,12 @@ final class ShardPuller {
         return Optional.of(pull);
     }
 
+    /** An open pull below the floor was lost or overtaken, and no handover will answer it. */
+    void raiseFloor(long sequence) {
+        table.raiseFloor(sequence);
+        openPulls.headMap(sequence).clear();
+    }
+
     /** Abandons the pull, if any, that a node answered with its status because it is not that epoch's primary. */
     void handleRefusal(long requestId) {
         IssuedPull pull = openPulls.remove(requestId - requestIdBase);

@@ -1,0 +1,102 @@
+package dev.payoutdb.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.proto.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A provider on a manual loop that records every arrival. */
+final class FakeBank implements BankProvider {
+    enum Behavior {
+        ANSWER,
+        THROTTLE,
+        NOT_WRITTEN,
+        LOSE_REPLY
+    }
+
+    final List<Receipt> receipts = new ArrayList<>();
+    final List<Integer> requestSizes = new ArrayList<>();
+    Limits limits = new Limits(1_000, 0);
+    Supplier<Behavior> nextBehavior = () -> Behavior.ANSWER;
+    boolean ready = true;
+    boolean failsReads;
+    long latencyMs = 40;
+    int logPageSize = 100;
+    int logReadCount;
+
+    private final ManualLoop loop;
+
+    FakeBank(ManualLoop loop) {
+        this.loop = loop;
+    }
+
+    List<String> getArrivedKeys() {
+        return receipts.stream().map(Receipt::getIdempotencyKey).toList();
+    }
+
+    Receipt recordArrival(ByteString body) {
+        receipts.add(
+                BankProvider.createReceipt(Protos.parse(PayoutRequest.parser(), body), "r" + receipts.size(), false));
+        return receipts.getLast();
+    }
+
+    @Override
+    public Limits getLimits() {
+        return limits;
+    }
+
+    @Override
+    public boolean isReady() {
+        return ready;
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
+        assertThat(bodies.size()).isBetween(1, limits.maxPayoutsPerRequest());
+        assertThat(loop.nanoTime()).isLessThan(deadlineNanos);
+        requestSizes.add(bodies.size());
+        SubmitResult result = switch (nextBehavior.get()) {
+            case ANSWER ->
+                new SubmitResult.Answered(
+                        bodies.stream().map(this::recordArrival).toList());
+            case THROTTLE -> new SubmitResult.Throttled(0);
+            case NOT_WRITTEN -> new SubmitResult.NotWritten("connection closed");
+            case LOSE_REPLY -> {
+                bodies.forEach(this::recordArrival);
+                yield new SubmitResult.Unknown("connection reset");
+            }
+        };
+        loop.schedule(latencyMs, () -> onResult.accept(result));
+    }
+
+    @Override
+    public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        answerRead(
+                receipts.stream()
+                        .filter(receipt -> idempotencyKeys.contains(receipt.getIdempotencyKey()))
+                        .toList(),
+                "",
+                onResult);
+    }
+
+    @Override
+    public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
+        logReadCount++;
+        int start = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
+        int end = Math.min(receipts.size(), start + logPageSize);
+        answerRead(List.copyOf(receipts.subList(start, end)), end < receipts.size() ? "" + end : "", onResult);
+    }
+
+    private void answerRead(List<Receipt> page, String nextCursor, Consumer<ReadResult> onResult) {
+        ReadResult result =
+                failsReads ? new ReadResult.Failed("HTTP status 500") : new ReadResult.Page(page, nextCursor);
+        loop.schedule(latencyMs, () -> onResult.accept(result));
+    }
+}

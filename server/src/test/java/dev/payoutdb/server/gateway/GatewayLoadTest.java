@@ -1,0 +1,124 @@
+package dev.payoutdb.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.server.gateway.FakeBank.Behavior;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a gateway against model primaries in virtual time. */
+class GatewayLoadTest {
+    private static final int STEP_MS = 10;
+
+    private GatewayFixture fixture;
+    private List<ModelPrimary> primaries;
+
+    @ParameterizedTest(name = "{0} of 40 shards at {1}/s, round trip {2} ms, limit {3} requests/s")
+    @CsvSource({
+        "40, 300, 25, 100",
+        "40, 300, 140, 100",
+        "1, 12000, 25, 100",
+        "1, 12000, 140, 100",
+        "1, 60000, 140, 100",
+        "40, 2000, 140, 100",
+        "40, 3000, 140, 0"
+    })
+    void keepsUpWithTheOfferedLoad(int activeShardCount, int shardRate, int roundTripMs, int requestRate) {
+        createCluster(40, action -> fixture.loop.schedule(roundTripMs / 2, action));
+        fixture.bank.limits = new BankProvider.Limits(1_000, requestRate);
+        int seconds = 4;
+        for (int step = 0; step < seconds * 1_000 / STEP_MS; step++) {
+            for (int shard = 0; shard < primaries.size(); shard++) {
+                primaries.get(shard).createPayouts(shard < activeShardCount ? shardRate * STEP_MS / 1_000 : 0);
+            }
+            fixture.loop.advance(STEP_MS);
+        }
+        int offeredRate = activeShardCount * shardRate;
+        int unsentCount = seconds * offeredRate - fixture.bank.receipts.size();
+        assertThat(unsentCount).as("unsent payouts").isLessThan(offeredRate * 400 / 1_000);
+        assertThat(primaries)
+                .allSatisfy(primary -> assertThat(primary.abandonedCount).isZero());
+        if (requestRate > 0) {
+            assertThat(fixture.bank.requestSizes).hasSizeLessThanOrEqualTo(seconds * requestRate + 2);
+        }
+    }
+
+    @ParameterizedTest(name = "{1} requests/s of {0} payouts")
+    @CsvSource({"1000, 100", "100, 20", "50, 5"})
+    void sharesASaturatedProviderFairlyAndHoldsLittle(int requestSize, int requestRate) {
+        createCluster(40, action -> fixture.loop.schedule(70, action));
+        fixture.bank.limits = new BankProvider.Limits(requestSize, requestRate);
+        int capacity = requestSize * requestRate;
+        int seconds = 400 / requestRate;
+        primaries.forEach(primary -> primary.createPayouts(2 * seconds * capacity / 40));
+        int maxOpenCount = 0;
+        for (int step = 0; step < seconds * 1_000 / STEP_MS; step++) {
+            fixture.loop.advance(STEP_MS);
+            int openCount = primaries.stream()
+                    .flatMap(primary -> primary.openBatches.values().stream())
+                    .mapToInt(List::size)
+                    .sum();
+            maxOpenCount = Math.max(maxOpenCount, openCount);
+        }
+        assertThat(fixture.bank.receipts.size())
+                .isBetween(seconds * capacity * 8 / 10, seconds * capacity + 2 * requestSize);
+        assertThat(maxOpenCount).as("payouts that a crash could affect").isLessThan(capacity / 2 + 2 * requestSize);
+        assertThat(primaries).allSatisfy(primary -> {
+            assertThat(primary.abandonedCount).isZero();
+            assertThat(primary.createdCount - primary.pendingKeys.size()).isGreaterThan(seconds * capacity / 40 / 2);
+        });
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void sendsEveryPayoutExactlyOnceThroughFaultsAndOrderlyRestarts(long seed) {
+        Random random = new Random(seed);
+        createCluster(3, action -> {
+            int copyCount = random.nextInt(10) < 8 ? 1 : 2 * random.nextInt(2);
+            for (int copy = 0; copy < copyCount; copy++) {
+                fixture.loop.schedule(random.nextInt(random.nextInt(10) == 0 ? 1_500 : 30), action);
+            }
+        });
+        fixture.bank.nextBehavior =
+                () -> random.nextInt(4) == 0 ? Behavior.values()[random.nextInt(4)] : Behavior.ANSWER;
+        int loadStepCount = 4_000;
+        for (int step = 0; step < 2 * loadStepCount; step++) {
+            ModelPrimary primary = primaries.get(random.nextInt(primaries.size()));
+            primary.createPayouts(step < loadStepCount ? random.nextInt(4) : 0);
+            if (random.nextInt(20) == 0) {
+                primary.queryOpenBatches();
+            }
+            if (step < loadStepCount && random.nextInt(200) == 0) {
+                primary.startNextEpoch();
+                fixture.bank.limits = new BankProvider.Limits(random.nextInt(20, 200), 50 * random.nextInt(2));
+            }
+            if (step < loadStepCount && step % 700 == 699) {
+                fixture.gateway.stop(fixture::startIncarnation);
+            }
+            fixture.loop.advance(STEP_MS);
+        }
+        assertThat(fixture.bank.getArrivedKeys())
+                .doesNotHaveDuplicates()
+                .hasSize(primaries.stream()
+                        .mapToInt(primary -> primary.createdCount)
+                        .sum());
+        assertThat(primaries)
+                .allSatisfy(primary -> assertThat(primary.abandonedCount).isPositive());
+    }
+
+    private void createCluster(int shardCount, Consumer<Runnable> transmit) {
+        fixture = new GatewayFixture(shardCount, Map.of());
+        primaries = IntStream.range(0, shardCount)
+                .mapToObj(shard -> new ModelPrimary(fixture, shard, transmit))
+                .toList();
+        fixture.onSend = sent ->
+                transmit.accept(() -> primaries.get(sent.envelope().getShard()).receive(sent.envelope()));
+        IntStream.range(0, shardCount).forEach(shard -> fixture.announcePrimary(shard, 1));
+    }
+}

@@ -1,0 +1,123 @@
+package dev.payoutdb.server.gateway;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BatchQuery;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.Pull;
+import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.PullStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One shard's outbox: it serves pulls in order, and batches a payout again only after an attestation. */
+final class ModelPrimary {
+    private static final long HOLD_MS = 400;
+
+    private record HeldPull(Pull pull, long receivedAtMs) {}
+
+    final Deque<String> pendingKeys = new ArrayDeque<>();
+    final Map<PullId, List<String>> openBatches = new LinkedHashMap<>();
+    int createdCount;
+    int abandonedCount;
+
+    private final GatewayFixture fixture;
+    private final int shard;
+    private final Consumer<Runnable> transmit;
+    private final Deque<HeldPull> heldPulls = new ArrayDeque<>();
+    private final Map<Long, Long> highestSequences = new HashMap<>();
+    private long epoch = 1;
+    private long position;
+
+    /** {@code transmit} delivers one message, and may delay, drop or repeat it. */
+    ModelPrimary(GatewayFixture fixture, int shard, Consumer<Runnable> transmit) {
+        this.fixture = fixture;
+        this.shard = shard;
+        this.transmit = transmit;
+    }
+
+    void createPayouts(int count) {
+        for (int index = 0; index < count; index++) {
+            pendingKeys.add(shard + "-" + createdCount++);
+        }
+        servePulls();
+    }
+
+    void startNextEpoch() {
+        epoch++;
+        heldPulls.clear();
+        queryOpenBatches();
+    }
+
+    void queryOpenBatches() {
+        send(Envelope.newBuilder()
+                .setBatchQuery(BatchQuery.newBuilder().setEpoch(epoch).addAllPulls(openBatches.keySet())));
+    }
+
+    void receive(Envelope envelope) {
+        if (envelope.hasBatchReport()) {
+            envelope.getBatchReport().getStatusesList().forEach(this::receiveStatus);
+        } else if (envelope.getPull().getEpoch() != epoch) {
+            send(Protos.createReply(envelope)
+                    .setNodeStatus(NodeStatus.newBuilder()
+                            .setEpoch(epoch)
+                            .setPrimary(GatewayFixture.getPrimary(shard, epoch))));
+        } else {
+            PullId id = envelope.getPull().getPull();
+            if (id.getSequence() > highestSequences.getOrDefault(id.getGatewayIncarnation(), 0L)) {
+                highestSequences.put(id.getGatewayIncarnation(), id.getSequence());
+                heldPulls.add(new HeldPull(envelope.getPull(), fixture.loop.monotonicMillis()));
+            }
+        }
+        servePulls();
+    }
+
+    private void receiveStatus(PullStatus status) {
+        List<String> keys = status.getState() == PullStatus.State.WRITING ? null : openBatches.remove(status.getPull());
+        if (keys != null && status.getState() == PullStatus.State.ABANDONED) {
+            abandonedCount += keys.size();
+            pendingKeys.addAll(keys);
+        }
+    }
+
+    private void servePulls() {
+        while (!heldPulls.isEmpty()
+                && (!pendingKeys.isEmpty()
+                        || fixture.loop.monotonicMillis() - heldPulls.getFirst().receivedAtMs() >= HOLD_MS)) {
+            Pull pull = heldPulls.removeFirst().pull();
+            List<String> keys = new ArrayList<>();
+            while (!pendingKeys.isEmpty() && keys.size() < pull.getMaxPayouts()) {
+                keys.add(pendingKeys.removeFirst());
+            }
+            if (!keys.isEmpty()) {
+                openBatches.put(pull.getPull(), keys);
+            }
+            long floorSequence = openBatches.keySet().stream()
+                    .filter(id -> id.getGatewayIncarnation() == pull.getPull().getGatewayIncarnation())
+                    .mapToLong(PullId::getSequence)
+                    .min()
+                    .orElse(pull.getPull().getSequence() + 1);
+            send(Envelope.newBuilder()
+                    .setHandover(Handover.newBuilder()
+                            .setPull(pull.getPull())
+                            .setBatchPosition(++position)
+                            .setFloorSequence(floorSequence)
+                            .setBacklog(!pendingKeys.isEmpty())
+                            .addAllBodies(keys.stream()
+                                    .map(GatewayFixture::createBody)
+                                    .toList())));
+        }
+    }
+
+    private void send(Envelope.Builder envelope) {
+        long senderEpoch = epoch;
+        transmit.accept(() -> fixture.deliver(shard, senderEpoch, envelope));
+    }
+}

@@ -1,0 +1,215 @@
+package dev.payoutdb.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.KeyList;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.ReceiptScan;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.ShardMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReceiptReadTest {
+    private static final int SHARD_COUNT = 8;
+    private static final ReceiptRead SCAN =
+            ReceiptRead.newBuilder().setScan(ReceiptScan.getDefaultInstance()).build();
+
+    private final GatewayFixture fixture = new GatewayFixture(
+            SHARD_COUNT, Map.of(Setting.PAGE_BYTES, 300L, Setting.RECEIPT_RETENTION_POSITIONS, 1_000L));
+    private final FakeBank bank = fixture.bank;
+    private final Map<Long, PagedRead> reads = new HashMap<>();
+
+    /** Follows the cursors of one read. */
+    private final class PagedRead {
+        final List<Receipt> receipts = new ArrayList<>();
+        final int shard;
+        final ReceiptRead read;
+        final long requestId = reads.size() + 1L;
+        int pageCount;
+        boolean complete;
+        boolean failed;
+
+        PagedRead(int shard, ReceiptRead read) {
+            this.shard = shard;
+            this.read = read;
+            reads.put(requestId, this);
+            requestPage(ByteString.EMPTY);
+        }
+
+        void requestPage(ByteString cursor) {
+            fixture.deliver(
+                    shard,
+                    1,
+                    Envelope.newBuilder()
+                            .setRequestId(requestId)
+                            .setReceiptRead(read.toBuilder().setCursor(cursor)));
+        }
+
+        void receivePage(ReceiptPage page) {
+            pageCount++;
+            receipts.addAll(page.getReceiptsList());
+            failed = page.getFailed();
+            if (page.getNextCursor().isEmpty()) {
+                complete = !failed;
+            } else {
+                fixture.loop.schedule(12 + 8L * shard, () -> requestPage(page.getNextCursor()));
+            }
+        }
+
+        List<String> awaitKeys() {
+            for (int step = 0; step < 6_000 && !complete && !failed; step++) {
+                fixture.loop.advance(10);
+            }
+            assertThat(complete).as("the read is complete").isTrue();
+            return receipts.stream().map(Receipt::getIdempotencyKey).toList();
+        }
+    }
+
+    @BeforeEach
+    void routePages() {
+        fixture.onSend = sent -> {
+            if (sent.envelope().hasReceiptPage()) {
+                reads.get(sent.envelope().getRequestId())
+                        .receivePage(sent.envelope().getReceiptPage());
+            } else {
+                fixture.sent.add(sent);
+            }
+        };
+    }
+
+    @Test
+    void pagesTheStoredReceiptsAfterAPosition() {
+        sendBatches(1, 1, 60, 1);
+        PagedRead read = new PagedRead(
+                0,
+                ReceiptRead.newBuilder()
+                        .setStoredAfterPosition(10)
+                        .setIncludeBodies(true)
+                        .build());
+        read.awaitKeys();
+        assertThat(read.receipts).isEqualTo(bank.receipts.subList(10, 60));
+        assertThat(read.pageCount).isGreaterThan(5);
+        assertThat(readStore(1, 0)).isEmpty();
+    }
+
+    @Test
+    void keepsBothBatchesOfAReusedPosition() {
+        sendBatches(1, 5, 1, 1);
+        sendBatches(2, 5, 1, 1);
+        assertThat(readStore(0, 4)).containsExactly("e1-p5", "e2-p5");
+    }
+
+    @Test
+    void deletesReceiptsBeyondTheRetention() {
+        sendBatches(1, 100, 50, 100);
+        assertThat(readStore(0, 0)).hasSize(11).startsWith("e1-p4000").endsWith("e1-p5000");
+        assertThat(fixture.rows.getRowCount()).isEqualTo(22);
+    }
+
+    @Test
+    void looksUpDuplicatesAndMarksFailures() {
+        Stream.of("a", "b", "a").map(GatewayFixture::createBody).forEach(bank::recordArrival);
+        ReceiptRead lookup = ReceiptRead.newBuilder()
+                .setLookup(KeyList.newBuilder().addIdempotencyKeys("a"))
+                .build();
+        assertThat(new PagedRead(0, lookup).awaitKeys()).containsExactly("a", "a");
+
+        bank.failsReads = true;
+        List<PagedRead> failedReads = new ArrayList<>(List.of(new PagedRead(0, lookup), new PagedRead(0, SCAN)));
+        fixture.loop.advance(100);
+        bank.ready = false;
+        failedReads.addAll(List.of(new PagedRead(0, lookup), new PagedRead(0, SCAN)));
+        fixture.loop.advance(5_000);
+        assertThat(failedReads).allMatch(read -> read.failed);
+    }
+
+    @Test
+    void scansThatStartAtDifferentTimesShareProviderPages() {
+        int pageCount = 200;
+        IntStream.range(0, pageCount * bank.logPageSize)
+                .forEach(index -> bank.recordArrival(GatewayFixture.createBody("k" + index)));
+        List<PagedRead> scans = new ArrayList<>();
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            scans.add(new PagedRead(
+                    shard,
+                    SCAN.toBuilder()
+                            .setScan(ReceiptScan.newBuilder().setIncludeClaimedKeys(shard == 0))
+                            .build()));
+            fixture.loop.advance(300);
+        }
+        ShardMap shardMap = fixture.topology.getShardMap();
+        for (PagedRead scan : scans) {
+            assertThat(scan.awaitKeys())
+                    .isEqualTo(bank.getArrivedKeys().stream()
+                            .filter(key -> shardMap.getAccountShard("account-" + key) == scan.shard
+                                    || (scan.shard == 0 && shardMap.getClaimShard(key) == 0))
+                            .toList());
+        }
+        assertThat(bank.logReadCount).isLessThan(pageCount * 3 / 2);
+    }
+
+    @Test
+    void endsAScanOnlyWithAPageThatWasRequestedAfterItsRead() {
+        int shard = fixture.topology.getShardMap().getAccountShard("account-late");
+        PagedRead earlier = new PagedRead(shard, SCAN);
+        fixture.loop.advance(10);
+        bank.recordArrival(GatewayFixture.createBody("late"));
+        PagedRead later = new PagedRead(shard, SCAN);
+        assertThat(earlier.awaitKeys()).isEmpty();
+        assertThat(later.awaitKeys()).containsExactly("late");
+    }
+
+    @Test
+    void scanYieldsToSubmissionsWithoutStarving() {
+        bank.limits = new BankProvider.Limits(100, 20);
+        IntStream.range(0, 100 * bank.logPageSize)
+                .forEach(index -> bank.recordArrival(GatewayFixture.createBody("k" + index)));
+        ModelPrimary primary = new ModelPrimary(fixture, 0, action -> fixture.loop.schedule(10, action));
+        Consumer<GatewayFixture.Sent> routePage = fixture.onSend;
+        fixture.onSend = sent -> {
+            if (sent.envelope().hasReceiptPage()) {
+                routePage.accept(sent);
+            } else if (sent.envelope().getShard() == 0) {
+                primary.receive(sent.envelope());
+            }
+        };
+        primary.createPayouts(50_000);
+        fixture.announcePrimary(0, 1);
+        PagedRead scan = new PagedRead(1, SCAN);
+        fixture.loop.advance(10_000);
+        assertThat(scan.failed).isFalse();
+        assertThat(bank.logReadCount).isBetween(5, 20);
+        assertThat(bank.requestSizes).hasSizeGreaterThan(170);
+    }
+
+    private List<String> readStore(int shard, long afterPosition) {
+        return new PagedRead(
+                        shard,
+                        ReceiptRead.newBuilder()
+                                .setStoredAfterPosition(afterPosition)
+                                .build())
+                .awaitKeys();
+    }
+
+    private void sendBatches(long epoch, long firstPosition, int batchCount, long positionStep) {
+        fixture.sent.clear();
+        fixture.announcePrimary(0, epoch);
+        for (int index = 0; index < batchCount; index++) {
+            long position = firstPosition + index * positionStep;
+            fixture.handOver(fixture.awaitPull(), position, 0, "e%d-p%d".formatted(epoch, position));
+        }
+        fixture.loop.advance(100);
+    }
+}

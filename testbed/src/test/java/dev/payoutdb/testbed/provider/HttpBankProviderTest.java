@@ -1,0 +1,231 @@
+package dev.payoutdb.testbed.provider;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.Destination;
+import dev.payoutdb.core.proto.MetadataEntry;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
+import dev.payoutdb.server.gateway.BankProviderConfig;
+import dev.payoutdb.server.gateway.BankProviderFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests the gateway's HTTP adapter against the simulated provider, over real sockets. */
+class HttpBankProviderTest {
+    private static final String TOKEN = "test-token";
+    private static final Duration QUIET_PERIOD = Duration.ofMillis(700);
+
+    @TempDir
+    Path directory;
+
+    private ProviderServer server;
+    private BankProvider adapter;
+
+    /** Runs callbacks on the adapter's own threads. The adapter uses no timers of the loop. */
+    private static final class InlineLoop implements EventLoop {
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return System.currentTimeMillis();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public Cancellable schedule(long delayMs, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void executeBlocking(Runnable work, Runnable onComplete) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @BeforeEach
+    void connect() throws IOException {
+        server = ProviderServer.start(directory, "127.0.0.1", 0, TOKEN);
+        adapter = openAdapter(server.getPort(), TOKEN);
+    }
+
+    @AfterEach
+    void disconnect() {
+        adapter.close();
+        server.close();
+    }
+
+    @Test
+    void returnsReceiptsWhoseHashesMatchTheBodies() throws Exception {
+        server.updateSettings("{\"max_page_size\": 600}");
+        List<ByteString> bodies = createBodies(1_000);
+        List<Receipt> receipts = ((SubmitResult.Answered) submit(bodies, 10_000)).receipts();
+        assertThat(receipts)
+                .extracting(Receipt::getRequestHash)
+                .isEqualTo(bodies.stream().map(RequestHash::compute).toList());
+
+        ReadResult lookup = call(onResult -> adapter.lookUpReceipts(List.of("key-7", "other"), onResult));
+        assertThat(lookup).isEqualTo(new ReadResult.Page(receipts.subList(7, 8), ""));
+        ReadResult.Page first =
+                (ReadResult.Page) this.<ReadResult>call(onResult -> adapter.readReceiptLog("", onResult));
+        ReadResult second = call(onResult -> adapter.readReceiptLog(first.nextCursor(), onResult));
+        assertThat(first.receipts()).isEqualTo(receipts.subList(0, 600));
+        assertThat(second).isEqualTo(new ReadResult.Page(receipts.subList(600, 1_000), ""));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "lost_request_probability, Unknown, 0",
+        "lost_reply_probability, Unknown, 1000",
+        "error_after_acceptance_probability, Unknown, 1000",
+        "throttle_probability, Throttled, 0",
+        "hold_probability, Answered, 1000",
+        "decline_probability, Answered, 1000"
+    })
+    void neverRepeatsASubmission(String fault, String expectedResult, int expectedArrivalCount) throws Exception {
+        server.updateSettings("{\"%s\": 1, \"hold_ms\": 1500}".formatted(fault));
+        assertThat(submit(createBodies(1_000), 10_000).getClass().getSimpleName())
+                .isEqualTo(expectedResult);
+        server.updateSettings("{\"%s\": 0}".formatted(fault));
+        await().during(QUIET_PERIOD).until(() -> server.getReceiptCount() == expectedArrivalCount);
+
+        for (int round = 0; round < 10; round++) {
+            assertThat(submit(createBodies(1), 10_000)).isInstanceOf(SubmitResult.Answered.class);
+        }
+    }
+
+    @Test
+    void heldRequestArrivesOnceAfterTheCallerIsGone() {
+        server.updateSettings("{\"hold_probability\": 1, \"hold_ms\": 2500}");
+        await().until(adapter::isReady);
+        adapter.submit(createBodies(1), System.nanoTime() + TimeUnit.SECONDS.toNanos(10), _ -> {});
+        await().during(QUIET_PERIOD).until(() -> server.getReceiptCount() == 0);
+        adapter.close();
+        adapter = openAdapter(server.getPort(), TOKEN);
+        await().during(QUIET_PERIOD).until(() -> server.getReceiptCount() == 1);
+    }
+
+    @Test
+    void writesNothingAfterTheDeadline() throws Exception {
+        assertThat(submit(createBodies(1), 0)).isInstanceOf(SubmitResult.NotWritten.class);
+        await().during(QUIET_PERIOD).until(() -> server.getReceiptCount() == 0);
+    }
+
+    @Test
+    void learnsLowerLimitsWithoutLosingTheRequest() throws Exception {
+        server.updateSettings("{\"max_payouts_per_request\": 10, \"max_requests_per_second\": 50}");
+        assertThat(submit(createBodies(11), 10_000)).isInstanceOf(SubmitResult.Throttled.class);
+        assertThat(adapter.getLimits()).isEqualTo(new BankProvider.Limits(10, 50));
+        assertThat(server.getReceiptCount()).isZero();
+    }
+
+    @Test
+    void isNotReadyWithAWrongToken() {
+        try (BankProvider unauthorized = openAdapter(server.getPort(), "wrong-token")) {
+            await().until(adapter::isReady);
+            await().during(QUIET_PERIOD).until(() -> !unauthorized.isReady());
+        }
+    }
+
+    @Test
+    void reconnectsAfterAProviderRestart() throws Exception {
+        await().until(adapter::isReady);
+        server.close();
+        await().until(() -> !adapter.isReady());
+        server = ProviderServer.start(directory, "127.0.0.1", server.getPort(), TOKEN);
+        assertThat(submit(createBodies(1), 10_000)).isInstanceOf(SubmitResult.Answered.class);
+    }
+
+    @ParameterizedTest(name = "status={0}")
+    @ValueSource(ints = {200, 307, 308, 408, 413, 503})
+    void treatsAnUnusableReplyAsUnknownAndFollowsNoRedirect(int status) throws Exception {
+        AtomicInteger arrivalCount = new AtomicInteger();
+        HttpServer bank = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        bank.createContext("/", exchange -> {
+            boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
+            arrivalCount.addAndGet(isSubmission ? 1 : 0);
+            exchange.getResponseHeaders().add("Location", "/v1/submissions");
+            exchange.sendResponseHeaders(isSubmission ? status : 404, -1);
+            exchange.close();
+        });
+        bank.start();
+        try {
+            adapter.close();
+            adapter = openAdapter(bank.getAddress().getPort(), TOKEN);
+            assertThat(submit(createBodies(8), 10_000)).isInstanceOf(SubmitResult.Unknown.class);
+            await().during(QUIET_PERIOD).until(() -> arrivalCount.get() == 1);
+            assertThat(adapter.getLimits().maxPayoutsPerRequest()).isEqualTo(status == 413 ? 4 : 1_000);
+        } finally {
+            bank.stop(0);
+        }
+    }
+
+    private static BankProvider openAdapter(int port, String token) {
+        BankProviderConfig config = new BankProviderConfig(
+                "http", URI.create("http://127.0.0.1:" + port), token, BankProviderConfig.DEFAULT_LIMITS);
+        return BankProviderFactory.openProvider(config, new InlineLoop());
+    }
+
+    private SubmitResult submit(List<ByteString> bodies, long timeoutMs) throws Exception {
+        return call(onResult ->
+                adapter.submit(bodies, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), onResult));
+    }
+
+    private <T> T call(Consumer<Consumer<T>> operation) throws Exception {
+        await().pollInterval(Duration.ofMillis(5)).until(adapter::isReady);
+        CompletableFuture<T> result = new CompletableFuture<>();
+        operation.accept(result::complete);
+        return result.get(20, TimeUnit.SECONDS);
+    }
+
+    private static List<ByteString> createBodies(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> PayoutRequest.newBuilder()
+                        .setIdempotencyKey("key-" + index)
+                        .setAccountId("w" + index)
+                        .setAmountMinor(215_075)
+                        .setCurrency("USD")
+                        .setDestination(Destination.newBuilder()
+                                .setRoutingNumber("011000015")
+                                .setAccountNumber("000123456789")
+                                .setHolderName("Zoë \"Z\" Example"))
+                        .addMetadata(
+                                MetadataEntry.newBuilder().setKey("pay_run").setValue("2027-01-15"))
+                        .build()
+                        .toByteString())
+                .toList();
+    }
+}
