@@ -1,6 +1,8 @@
 package dev.payoutdb.cli;
 
 import com.google.common.base.Throwables;
+import dev.payoutdb.cli.bench.BenchCommand;
+import dev.payoutdb.cli.bench.ChaosCommand;
 import dev.payoutdb.cli.cluster.ClusterCommand;
 import dev.payoutdb.cli.cluster.DemoCommand;
 import dev.payoutdb.cli.deployment.FormatCommand;
@@ -11,13 +13,13 @@ import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import picocli.CommandLine;
 
 /** The root of the command line. */
 @Command(
@@ -39,6 +41,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ProcessCommand.RouterCommand.class,
             ProcessCommand.CoordinatorCommand.class,
             CredentialCommand.class,
+            BenchCommand.class,
+            ChaosCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class PayoutdbCommand {

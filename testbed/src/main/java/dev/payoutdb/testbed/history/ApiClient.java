@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking client for the reads of the public API and of the provider. It retries refusals until a timeout. */
+/** A blocking client of the public API and of the provider. It retries refusals until a timeout. */
 public final class ApiClient implements ClusterView {
     private static final int PAGE_SIZE = 5000;
     private static final int MAX_LOOKUP_ROUNDS = 100;
@@ -137,6 +137,19 @@ public final class ApiClient implements ClusterView {
                         ApiModel.JSON.constructType(Receipts.class))
                 .orElseThrow()
                 .receipts();
+    }
+
+    /** Sends an operator action, and returns false if its precondition does not hold. */
+    public boolean postAction(String path, Map<String, Object> body) {
+        return api.send(path, body, ApiModel.JSON.constructType(Object.class)).isPresent();
+    }
+
+    /** Changes the given settings of the simulated provider. */
+    public void updateProviderSettings(Map<String, Number> settings) {
+        checkState(
+                provider.send("PUT", "/v1/settings", settings, ApiModel.JSON.constructType(Object.class))
+                        .isPresent(),
+                "the provider has no settings API");
     }
 
     /** Fetches each page when the stream reaches it. A 404 is an empty list. */

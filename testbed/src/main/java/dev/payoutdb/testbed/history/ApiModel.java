@@ -75,6 +75,8 @@ public final class ApiModel {
             String state,
             long version,
             @Nullable String receiptId,
+            String createdAt,
+            String updatedAt,
             Commit commit,
             String location,
             @Nullable Gap gap,
@@ -106,7 +108,12 @@ public final class ApiModel {
             String role,
             String site,
             @Nullable Long appliedPosition,
-            @Nullable Long stalenessMs) {}
+            @Nullable Long stalenessMs) {
+        /** Returns -1 if the position is unknown. */
+        public long getAppliedPosition() {
+            return appliedPosition == null ? -1 : appliedPosition;
+        }
+    }
 
     public record Witness(String name, boolean reachable, boolean readmitted) {}
 

@@ -20,6 +20,10 @@ public record CheckOptions(
         return new CheckOptions(exclusive, timeout, clockTolerance, latencyStartMicros);
     }
 
+    public CheckOptions withLatencyStartMicros(long startMicros) {
+        return new CheckOptions(exclusive, settleTimeout, clockTolerance, startMicros);
+    }
+
     public CheckOptions withExclusive(boolean value) {
         return new CheckOptions(value, settleTimeout, clockTolerance, latencyStartMicros);
     }

@@ -46,6 +46,10 @@ public record ClusterEndpoints(
                 null);
     }
 
+    public ClusterEndpoints withApiUrls(List<URI> urls) {
+        return new ClusterEndpoints(urls, clientToken, operatorToken, providerUrl, providerToken, caFile);
+    }
+
     @Override
     public String toString() {
         return "ClusterEndpoints[apiUrls=%s, providerUrl=%s]".formatted(apiUrls, providerUrl);

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -91,6 +92,11 @@ public final class History {
 
     public boolean isAcknowledgedBefore(int index, long timeMicros) {
         return payouts.getAcknowledgedMicros(index) < timeMicros;
+    }
+
+    /** Returns the commit that the first acknowledgement named. */
+    public Optional<Commit> getCommit(int index) {
+        return isAcknowledged(index) ? Optional.of(payouts.getCommit(index)) : Optional.empty();
     }
 
     public boolean isSent(int index) {

@@ -50,14 +50,20 @@ final class RetryingHttpClient {
 
     /** Sends a GET, or a POST of {@code body}. Returns empty for a 404. */
     <T> Optional<T> send(String path, @Nullable Object body, JavaType type) {
+        return send(body == null ? "GET" : "POST", path, body, type);
+    }
+
+    /** Returns empty for a 404, and for a 409, which an operator action gives when its precondition fails. */
+    <T> Optional<T> send(String method, String path, @Nullable Object body, JavaType type) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             int index = urlIndex;
             try {
                 HttpResponse<byte[]> response = client.send(
-                        createRequest(urls.get(index).resolve(path), body), HttpResponse.BodyHandlers.ofByteArray());
+                        createRequest(method, urls.get(index).resolve(path), body),
+                        HttpResponse.BodyHandlers.ofByteArray());
                 int status = response.statusCode();
-                if (status == 200 || status == 404) {
+                if (status == 200 || status == 404 || (status == 409 && body != null)) {
                     return status == 200 ? parseBody(path, response.body(), type) : Optional.empty();
                 }
                 String failure =
@@ -78,13 +84,13 @@ final class RetryingHttpClient {
         }
     }
 
-    private HttpRequest createRequest(URI uri, @Nullable Object body) throws IOException {
+    private HttpRequest createRequest(String method, URI uri, @Nullable Object body) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(uri)
                 .timeout(timeout.compareTo(MAX_ATTEMPT_TIMEOUT) < 0 ? timeout : MAX_ATTEMPT_TIMEOUT)
                 .header("Authorization", "Bearer " + token);
         if (body != null) {
             request.header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(ApiModel.JSON.writeValueAsBytes(body)));
+                    .method(method, HttpRequest.BodyPublishers.ofByteArray(ApiModel.JSON.writeValueAsBytes(body)));
         }
         return request.build();
     }

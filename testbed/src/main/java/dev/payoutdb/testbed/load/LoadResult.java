@@ -65,6 +65,10 @@ public record LoadResult(List<Interval> intervals) {
             return (double) getCount(metric) / Math.max(1, seconds);
         }
 
+        public double getPercent(Metric part, Metric whole) {
+            return 100.0 * getCount(part) / Math.max(1, getCount(whole));
+        }
+
         public LatencySummary getLatency(Latency latency) {
             return latencies.getOrDefault(latency, new LatencySummary(0, 0, 0, 0, 0));
         }

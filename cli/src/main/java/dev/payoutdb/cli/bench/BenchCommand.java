@@ -1,0 +1,138 @@
+package dev.payoutdb.cli.bench;
+
+import dev.payoutdb.testbed.bench.Benchmark;
+import dev.payoutdb.testbed.bench.BenchmarkReport;
+import dev.payoutdb.testbed.bench.CatchUpBenchmark;
+import dev.payoutdb.testbed.bench.FailoverBenchmark;
+import dev.payoutdb.testbed.bench.LoadBenchmark;
+import dev.payoutdb.testbed.bench.SavedRun;
+import dev.payoutdb.testbed.history.ClusterEndpoints;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The benchmarks. */
+@Command(
+        name = "bench",
+        description =
+                "Run a benchmark, on a new local cluster by default, and check its history. Exits with 1 if the check fails.",
+        subcommands = {
+            BenchCommand.LoadCommand.class,
+            BenchCommand.FailoverCommand.class,
+            BenchCommand.CatchUpCommand.class,
+            BenchCommand.CheckCommand.class
+        })
+public final class BenchCommand {
+    private BenchCommand() {}
+
+    @Command(
+            name = "load",
+            description = "Offer an open-loop load, and report rates, latencies, routing, CPU and memory.")
+    static final class LoadCommand extends BenchmarkCommand {
+        @Option(
+                names = "--duration",
+                paramLabel = "S",
+                defaultValue = "60",
+                description = "Measured seconds. Default: ${DEFAULT-VALUE}.")
+        int durationSeconds;
+
+        @Option(
+                names = "--stall-at",
+                paramLabel = "S",
+                description = "The measured second at which every follower is stalled. Default: 0.")
+        int stallStartSeconds;
+
+        @Option(names = "--stall-for", paramLabel = "S", description = "Seconds of the stall. Default: no stall.")
+        int stallSeconds;
+
+        @Override
+        BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
+            return new LoadBenchmark(
+                            Duration.ofSeconds(durationSeconds),
+                            Duration.ofSeconds(stallStartSeconds),
+                            Duration.ofSeconds(stallSeconds))
+                    .run(benchmark);
+        }
+    }
+
+    @Command(
+            name = "failover",
+            description = "Time a primary's silent death, with its disk lost, until its shard pays again.")
+    static final class FailoverCommand extends BenchmarkCommand {
+        @Option(
+                names = "--gap",
+                paramLabel = "N",
+                defaultValue = "50000",
+                description = "Payouts in each gap. Default: ${DEFAULT-VALUE}.")
+        int gapSize;
+
+        @Option(names = "--region", description = "Destroy the primaries' whole region.")
+        boolean region;
+
+        @Option(names = "--no-burst", description = "Let the steady load fill the gap, instead of one payroll.")
+        boolean noBurst;
+
+        @Override
+        BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
+            return new FailoverBenchmark(gapSize, region, !noBurst).run(benchmark);
+        }
+    }
+
+    @Command(name = "catch-up", description = "Time a stalled or new standby until it is current.")
+    static final class CatchUpCommand extends BenchmarkCommand {
+        @Option(
+                names = "--behind",
+                paramLabel = "S",
+                defaultValue = "180",
+                description = "Seconds of the stall. Default: ${DEFAULT-VALUE}.")
+        int stallSeconds;
+
+        @Option(
+                names = "--new-standby",
+                description = "Start the standby from an empty disk instead. Use it with --preload.")
+        boolean newStandby;
+
+        @Override
+        BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
+            return new CatchUpBenchmark(Duration.ofSeconds(stallSeconds), newStandby).run(benchmark);
+        }
+    }
+
+    @Command(
+            name = "check",
+            description = "Merge the --output directories of one run's generators, and check their histories together.")
+    static final class CheckCommand implements Callable<Integer> {
+        @Mixin
+        TargetOptions target;
+
+        @Mixin
+        Output output;
+
+        @Option(names = "--csv", paramLabel = "F", description = "Write the merged time series to this file.")
+        @Nullable
+        Path csvFile;
+
+        @Parameters(paramLabel = "OUTPUT", arity = "1..*", description = "Each generator's --output directory.")
+        List<Path> directories;
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterEndpoints endpoints = target.readEndpoints();
+            List<SavedRun> runs = new ArrayList<>();
+            for (Path directory : directories) {
+                runs.add(SavedRun.read(directory));
+            }
+            BenchmarkReport report = SavedRun.checkAll(runs, endpoints, target.createCheckOptions(), csvFile);
+            output.printResult(report, report.format());
+            return report.isPassed() ? 0 : 1;
+        }
+    }
+}

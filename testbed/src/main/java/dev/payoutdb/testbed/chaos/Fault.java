@@ -1,0 +1,198 @@
+package dev.payoutdb.testbed.chaos;
+
+import dev.payoutdb.testbed.cluster.ClusterProcess;
+import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.history.ApiModel.Shard;
+import dev.payoutdb.testbed.proxy.ReplicationScope;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The faults of a chaos run. Each loses the data of at most one witness and one coordinator. */
+public enum Fault {
+    KILL_PRIMARY(3, Effect.FAILOVER),
+    DESTROY_PRIMARY(4, Effect.FAILOVER),
+    RESTART_PRIMARY(2, Effect.FAILOVER),
+    PAUSE_PRIMARY(3, Effect.FAILOVER),
+    RESUME_PRIMARY_DURING_FAILOVER(2, Effect.FAILOVER),
+    ISOLATE_PRIMARY(2, Effect.FAILOVER),
+    ISOLATE_PRIMARY_ONE_WAY(2, Effect.FAILOVER),
+    KILL_PRIMARY_AND_STANDBY(1, Effect.FAILOVER),
+    CHAINED_FAILOVER(4, Effect.FAILOVER),
+    OPERATOR_FAILOVER(1, Effect.FAILOVER),
+    SWITCHOVER(1, Effect.FAILOVER),
+    LOSE_WITNESS_AND_PRIMARY(2, Effect.FAILOVER),
+    LOSE_COORDINATOR_AND_PRIMARY(1, Effect.FAILOVER),
+    TERMINATE_GATEWAY_AND_KILL_PRIMARY(1, Effect.FAILOVER),
+    ISOLATE_SITE(2, Effect.FAILOVER),
+    LOSE_GATEWAY_AND_PRIMARY(2, Effect.UNCERTAIN_PAYOUTS),
+    PAUSE_GATEWAY_AND_KILL_PRIMARY(1, Effect.UNCERTAIN_PAYOUTS),
+    PROVIDER_FAULTS_AND_KILL_PRIMARY(2, Effect.UNCERTAIN_PAYOUTS),
+    PAUSE_SITE(1, Effect.UNCERTAIN_PAYOUTS),
+    KILL_SITE(1, Effect.UNCERTAIN_PAYOUTS),
+    DESTROY_SITE(2, Effect.UNCERTAIN_PAYOUTS),
+    KILL_ALL_SITES(1, Effect.UNCERTAIN_PAYOUTS),
+    SHORT_PAUSE(2, Effect.NONE),
+    PARTITION_REGIONS(1, Effect.NONE),
+    STALL_REPLICATION(1, Effect.NONE),
+    LOSE_FOLLOWER(1, Effect.NONE),
+    KILL_ROUTER(1, Effect.NONE);
+
+    /** The most that a fault may cause. */
+    enum Effect {
+        NONE,
+        FAILOVER,
+        /** Failovers, and payouts that stay uncertain because a gateway or the provider lost a request. */
+        UNCERTAIN_PAYOUTS
+    }
+
+    private final int weight;
+    private final Effect effect;
+
+    Fault(int weight, Effect effect) {
+        this.weight = weight;
+        this.effect = effect;
+    }
+
+    int getWeight() {
+        return weight;
+    }
+
+    Effect getEffect() {
+        return effect;
+    }
+
+    /** Returns when the fault has lasted long enough. The caller repairs it. */
+    void inject(Injection injection) {
+        switch (this) {
+            case KILL_PRIMARY -> failPrimaries(injection, injection::kill);
+            case DESTROY_PRIMARY -> failPrimaries(injection, injection::destroy);
+            case RESTART_PRIMARY ->
+                failPrimaries(injection, primaries -> {
+                    killOrDestroy(injection, primaries);
+                    injection.startStoppedProcesses();
+                });
+            case PAUSE_PRIMARY -> failPrimaries(injection, injection::pause);
+            case RESUME_PRIMARY_DURING_FAILOVER -> {
+                List<Shard> shards = injection.pickShards();
+                injection.createGap(shards);
+                injection.pause(Injection.getPrimaries(shards));
+                injection.sleepBetween(1300, 2200);
+            }
+            case ISOLATE_PRIMARY ->
+                failPrimaries(
+                        injection, primaries -> primaries.forEach(primary -> injection.isolate(primary, true, true)));
+            case ISOLATE_PRIMARY_ONE_WAY ->
+                failPrimaries(injection, primaries -> {
+                    boolean outbound = injection.pickBoolean();
+                    primaries.forEach(primary -> injection.isolate(primary, outbound, !outbound));
+                });
+            case KILL_PRIMARY_AND_STANDBY ->
+                failShards(
+                        injection,
+                        injection.pickShards(),
+                        shards -> injection.kill(Stream.concat(
+                                        Injection.getPrimaries(shards).stream(), Injection.getStandbys(shards).stream())
+                                .toList()));
+            case CHAINED_FAILOVER ->
+                failShards(injection, injection.pickShards(), shards -> {
+                    killOrDestroy(injection, Injection.getPrimaries(shards));
+                    // The standby stands after about 1.5 s, and has signed off about 1 s later.
+                    injection.sleepBetween(1400, 2600);
+                    killOrDestroy(injection, Injection.getStandbys(shards));
+                    injection.sleepBetween(1500, 2500);
+                });
+            case OPERATOR_FAILOVER ->
+                failShards(
+                        injection,
+                        injection.pickShards(),
+                        shards -> shards.forEach(shard -> injection.requestPromotion(shard, "failover")));
+            case SWITCHOVER -> {
+                List<Shard> shards = injection.pickShards();
+                shards.forEach(shard -> injection.requestPromotion(shard, "switchover"));
+                injection.waitForFailover(shards);
+            }
+            case LOSE_WITNESS_AND_PRIMARY -> failWithProcess(injection, ClusterProcess.WITNESS);
+            case LOSE_COORDINATOR_AND_PRIMARY -> failWithProcess(injection, ClusterProcess.COORDINATOR);
+            case LOSE_GATEWAY_AND_PRIMARY -> failWithProcess(injection, ClusterProcess.GATEWAY);
+            case TERMINATE_GATEWAY_AND_KILL_PRIMARY ->
+                failPrimaries(injection, primaries -> {
+                    injection.kill(primaries);
+                    injection.terminate(injection.pickProcess(ClusterProcess.GATEWAY));
+                });
+            case PAUSE_GATEWAY_AND_KILL_PRIMARY ->
+                failPrimaries(injection, primaries -> {
+                    injection.pause(injection.pickProcess(ClusterProcess.GATEWAY));
+                    injection.kill(primaries);
+                });
+            case PROVIDER_FAULTS_AND_KILL_PRIMARY -> {
+                injection.injectProviderFaults();
+                failPrimaries(injection, primaries -> killOrDestroy(injection, primaries));
+            }
+            case ISOLATE_SITE -> failSite(injection, site -> injection.isolate(site, true, true));
+            case PAUSE_SITE -> failSite(injection, site -> injection.pause(injection.getSiteProcesses(site)));
+            case KILL_SITE -> failSite(injection, site -> injection.kill(injection.getSiteProcesses(site)));
+            case DESTROY_SITE -> failSite(injection, site -> injection.destroy(injection.getSiteProcesses(site)));
+            case KILL_ALL_SITES -> {
+                injection.createGap(injection.pickShards());
+                injection.kill(injection.getProcesses(process -> process.site() != null));
+            }
+            case SHORT_PAUSE -> {
+                injection.pause(
+                        injection.pickBoolean()
+                                ? Injection.getPrimaries(injection.pickShards())
+                                : injection.getProcesses(
+                                        process -> process.kind().equals(ClusterProcess.WITNESS)));
+                injection.sleepBetween(200, 850);
+            }
+            case PARTITION_REGIONS ->
+                holdFault(injection, () -> injection.partition(LocalCluster.EAST, LocalCluster.WEST));
+            case STALL_REPLICATION -> holdFault(injection, () -> injection.stallReplication(ReplicationScope.ALL));
+            case LOSE_FOLLOWER -> holdFault(injection, () -> killOrDestroy(injection, injection.pickFollower()));
+            case KILL_ROUTER ->
+                holdFault(injection, () -> injection.kill(injection.pickProcess(ClusterProcess.ROUTER)));
+        }
+    }
+
+    private static void failShards(Injection injection, List<Shard> shards, Consumer<List<Shard>> action) {
+        injection.createGap(shards);
+        action.accept(shards);
+        injection.waitForFailover(shards);
+    }
+
+    private static void failPrimaries(Injection injection, Consumer<List<String>> action) {
+        failShards(injection, injection.pickShards(), shards -> action.accept(Injection.getPrimaries(shards)));
+    }
+
+    private static void failSite(Injection injection, Consumer<String> action) {
+        failShards(
+                injection,
+                injection.pickShardsOfOneSite(),
+                shards -> action.accept(injection.getPrimarySite(shards.getFirst())));
+    }
+
+    /** Stops one process of {@code kind}, in half of the cases restarts it, and then kills primaries. */
+    private static void failWithProcess(Injection injection, String kind) {
+        failPrimaries(injection, primaries -> {
+            killOrDestroy(injection, injection.pickProcess(kind));
+            if (injection.pickBoolean()) {
+                injection.startStoppedProcesses();
+            }
+            injection.sleepBetween(0, 300);
+            injection.kill(primaries);
+        });
+    }
+
+    private static void holdFault(Injection injection, Runnable action) {
+        action.run();
+        injection.sleepBetween(2500, 4000);
+    }
+
+    private static void killOrDestroy(Injection injection, List<String> names) {
+        if (injection.pickBoolean()) {
+            injection.kill(names);
+        } else {
+            injection.destroy(names);
+        }
+    }
+}
