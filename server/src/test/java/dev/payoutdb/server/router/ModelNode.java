@@ -1,0 +1,256 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.ClaimReply;
+import dev.payoutdb.core.proto.ClaimRequest;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutWrite;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.WriteReply;
+import dev.payoutdb.core.proto.WriteRequest;
+import dev.payoutdb.core.proto.WriteResult;
+import dev.payoutdb.core.proto.WriteStatus;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.reads.ReadHost;
+import dev.payoutdb.server.reads.ReadService;
+import dev.payoutdb.server.state.StateView;
+import dev.payoutdb.server.state.TokenCheck;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A node of a {@link ModelShard}, with a real {@link ReadService}. */
+final class ModelNode implements StateView, ReadHost {
+    private static final long WITNESS_ROUND_TRIP_MS = 12;
+
+    final String name;
+    final ReadService reads;
+    boolean stalled;
+    boolean readable = true;
+    boolean claimsComplete = true;
+    long lookupCostNanos;
+    int lookupCount;
+    /** Writes with a lower claim epoch get STALE_CLAIM. */
+    long minimumClaimEpoch;
+
+    private final VirtualRuntime runtime;
+    private final Environment environment;
+    private final ModelShard shard;
+    private final List<Long> appliedEpochs = new ArrayList<>();
+    private final Map<String, String> claims = new HashMap<>();
+    private final Map<String, StoredPayout> payouts = new HashMap<>();
+    private final Map<String, StoredAccount> accounts = new HashMap<>();
+    private long knownEpoch;
+    private String knownPrimary = "";
+
+    ModelNode(VirtualRuntime runtime, ProcessSpec process, ModelShard shard) {
+        this.name = process.name();
+        this.runtime = runtime;
+        this.environment = runtime.createEnvironment(name);
+        this.shard = shard;
+        this.reads = new ReadService(environment, process.shard(), this, this);
+        environment.network().setReceiver(this::receive);
+        reads.start();
+        environment.loop().schedule(25, this::replicatePeriodically);
+    }
+
+    private void replicatePeriodically() {
+        if (!stalled && knownEpoch == shard.epoch) {
+            applyLog();
+        }
+        environment.loop().schedule(25, this::replicatePeriodically);
+    }
+
+    void learnEpoch() {
+        knownEpoch = shard.epoch;
+        knownPrimary = shard.primary.name;
+        reads.onRoleChanged();
+        environment
+                .network()
+                .send(
+                        ModelCluster.ROUTER,
+                        Envelope.newBuilder().setNodeStatus(createStatus()).build());
+    }
+
+    void reload() {
+        appliedEpochs.clear();
+        claims.clear();
+        payouts.clear();
+        accounts.clear();
+        reads.onReload();
+    }
+
+    void applyLog() {
+        int size = appliedEpochs.size();
+        if (size > shard.log.size() || (size > 0 && shard.log.get(size - 1).epoch() != appliedEpochs.getLast())) {
+            reload();
+        }
+        while (appliedEpochs.size() < shard.log.size()) {
+            ModelShard.Entry entry = shard.log.get(appliedEpochs.size());
+            appliedEpochs.add(entry.epoch());
+            if (entry.claim() != null) {
+                claims.put(entry.claim().getIdempotencyKey(), entry.claim().getAccountId());
+                reads.onClaimAdded(entry.claim().getIdempotencyKey(), appliedEpochs.size());
+            } else if (entry.payout() != null) {
+                applyPayout(entry.payout());
+            }
+        }
+        reads.onApplied();
+    }
+
+    private void applyPayout(StoredPayout payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        StoredAccount.Builder account =
+                accounts.getOrDefault(evidence.getAccountId(), StoredAccount.getDefaultInstance()).toBuilder();
+        if (payouts.put(evidence.getIdempotencyKey(), payout) == null) {
+            account.setPayoutCount(account.getPayoutCount() + 1).setNewestKey(evidence.getIdempotencyKey());
+        }
+        accounts.put(
+                evidence.getAccountId(),
+                account.setVersionEpoch(payout.getVersionEpoch())
+                        .setVersion(payout.getVersion())
+                        .build());
+        reads.onPayoutChanged(payout, payout.getVersion());
+    }
+
+    private NodeStatus createStatus() {
+        NodeStatus.Builder status = NodeStatus.newBuilder()
+                .setRole(isPrimary() ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA)
+                .setEpoch(knownEpoch)
+                .setPrimary(knownPrimary)
+                .setApplied(getApplied());
+        reads.getStalenessMs().ifPresent(status::setStalenessMs);
+        return status.build();
+    }
+
+    private void receive(String peer, Envelope request) {
+        Envelope.Builder reply = Protos.createReply(request);
+        switch (request.getMessageCase()) {
+            case STATUS_QUERY -> reply.setNodeStatus(createStatus());
+            case CLAIM_REQUEST -> reply.setClaimReply(claimKeys(request.getClaimRequest()));
+            case WRITE_REQUEST -> reply.setWriteReply(writePayouts(request.getWriteRequest()));
+            case ADMIN_REQUEST ->
+                reply.setAdminReply(AdminReply.newBuilder()
+                        .setResult(AdminResult.newBuilder()
+                                .setCode(canCommit() ? AdminResult.Code.OK : AdminResult.Code.NOT_PRIMARY)
+                                .setMessage(name)));
+            default -> {
+                reads.receive(peer, request);
+                return;
+            }
+        }
+        environment.network().send(peer, reply.build());
+    }
+
+    private ClaimReply.Builder claimKeys(ClaimRequest request) {
+        ClaimReply.Builder reply =
+                ClaimReply.newBuilder().setStatus(getWriteStatus()).setEpoch(knownEpoch);
+        for (int index = 0; canCommit() && index < request.getClaimsCount(); index++) {
+            if (!shard.claimKey(request.getClaims(index))) {
+                reply.addConflictIndexes(index);
+            }
+        }
+        return reply;
+    }
+
+    private WriteReply.Builder writePayouts(WriteRequest request) {
+        WriteReply.Builder reply = WriteReply.newBuilder().setStatus(getWriteStatus());
+        for (int index = 0; canCommit() && index < request.getWritesCount(); index++) {
+            PayoutWrite write = request.getWrites(index);
+            reply.addResults(
+                    write.getClaimEpoch() < minimumClaimEpoch
+                            ? WriteResult.newBuilder()
+                                    .setOutcome(WriteResult.Outcome.STALE_CLAIM)
+                                    .build()
+                            : shard.writePayout(write));
+        }
+        return reply;
+    }
+
+    private WriteStatus getWriteStatus() {
+        return canCommit() ? WriteStatus.COMMITTED : WriteStatus.NOT_PRIMARY;
+    }
+
+    private boolean canCommit() {
+        return isPrimary() && knownEpoch == shard.epoch;
+    }
+
+    @Override
+    public boolean isPrimary() {
+        return name.equals(knownPrimary);
+    }
+
+    @Override
+    public Optional<String> findPrimary() {
+        return Optional.of(knownPrimary).filter(primary -> !primary.isEmpty());
+    }
+
+    @Override
+    public void confirmEpoch(Runnable onConfirmed) {
+        long epoch = knownEpoch;
+        environment.loop().schedule(WITNESS_ROUND_TRIP_MS, () -> {
+            if (epoch == shard.epoch) {
+                onConfirmed.run();
+            }
+        });
+    }
+
+    @Override
+    public void expediteReplication() {}
+
+    @Override
+    public LogPoint getApplied() {
+        return Protos.createPoint(appliedEpochs.isEmpty() ? 0 : appliedEpochs.getLast(), appliedEpochs.size());
+    }
+
+    @Override
+    public boolean isReadable() {
+        return readable;
+    }
+
+    @Override
+    public boolean areClaimsComplete() {
+        return claimsComplete;
+    }
+
+    @Override
+    public TokenCheck checkToken(LogPoint token) {
+        long position = token.getPosition();
+        if (position == 0
+                || (position <= appliedEpochs.size() && appliedEpochs.get((int) position - 1) == token.getEpoch())) {
+            return new TokenCheck.Reached();
+        }
+        if (token.getEpoch() >= getApplied().getEpoch()) {
+            return new TokenCheck.NotReached();
+        }
+        return shard.forcedEpochs.contains(token.getEpoch() + 1)
+                ? new TokenCheck.Lost(token.getEpoch() + 1)
+                : new TokenCheck.Invalid();
+    }
+
+    @Override
+    public StoredPayout findPayout(String idempotencyKey) {
+        return payouts.get(idempotencyKey);
+    }
+
+    @Override
+    public StoredAccount findAccount(String accountId) {
+        lookupCount++;
+        runtime.clockOffsetsNanos.merge(name, lookupCostNanos, Long::sum);
+        return accounts.get(accountId);
+    }
+
+    @Override
+    public String findClaim(String idempotencyKey) {
+        return claims.get(idempotencyKey);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.payoutdb.server.router;
+
+import static dev.payoutdb.server.router.ModelCluster.createId;
+import static dev.payoutdb.server.router.ModelCluster.getValue;
+import static dev.payoutdb.server.router.ModelCluster.withBudget;
+import static dev.payoutdb.server.router.ModelCluster.withToken;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.Setting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Every follower of shard 0 lags, and the hot account has changed, so that only the primary can answer. */
+class ReadOverloadTest {
+    private static final String ACCOUNT = createId("account", 0);
+
+    private static ModelCluster createLaggingCluster(boolean cacheEnabled) {
+        ModelCluster cluster = new ModelCluster(1, Map.of(Setting.READ_CACHE_ENABLED, cacheEnabled ? 1L : 0L));
+        cluster.setStalled(true);
+        cluster.pay("key", ACCOUNT);
+        cluster.runtime.runFor(5_000);
+        return cluster;
+    }
+
+    /** Sends reads for {@code durationMs} whatever the replies, and returns the responses. */
+    private static List<Response<StoredAccount>> sendReads(ModelCluster cluster, int readsPerMs, int durationMs) {
+        List<Response<StoredAccount>> responses = new ArrayList<>();
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            for (int count = 0; count < readsPerMs; count++) {
+                cluster.router.readAccount(ACCOUNT, withBudget(1_000), responses::add);
+            }
+            cluster.runtime.runFor(1);
+        }
+        return responses;
+    }
+
+    @Test
+    void primaryKeepsToItsShareAndTheRouterShedsTheExcessUntilTheLoadFalls() {
+        ModelCluster cluster = createLaggingCluster(false);
+        ModelNode primary = cluster.getNode(0, 0);
+        primary.lookupCostNanos = 100_000;
+        sendReads(cluster, 20, 2_000);
+        cluster.runtime.sentMessages.clear();
+        primary.lookupCount = 0;
+
+        List<Response<StoredAccount>> responses = sendReads(cluster, 20, 2_000);
+
+        // The primary's clock runs for 2 s plus the time of its lookups, of which 30% is 857 ms.
+        assertThat(primary.lookupCount).isBetween(7_700, 8_700);
+        int forwardedCount = cluster.runtime.sentMessages.stream()
+                .filter(message -> message.target().equals(primary.name))
+                .mapToInt(message -> message.envelope().getReadRequest().getQueriesCount())
+                .sum();
+        assertThat(forwardedCount).isLessThan(12_000);
+        List<RouterError> errors = responses.stream()
+                .filter(response -> response.result() instanceof Result.Failure)
+                .map(response -> ModelCluster.getError(response.result()))
+                .toList();
+        assertThat(errors).hasSizeGreaterThan(30_000).allMatch(error -> error.code() == ErrorCode.OVERLOADED);
+        assertThat(errors.stream().map(RouterError::retryAfterMs).distinct()).hasSizeGreaterThan(1_000);
+
+        sendReads(cluster, 2, 3_000);
+        assertThat(sendReads(cluster, 2, 500)).allMatch(response -> response.result() instanceof Result.Success);
+    }
+
+    @Test
+    void cacheTakesAHotAccountOffThePrimary() {
+        ModelCluster cluster = createLaggingCluster(true);
+        List<Response<StoredAccount>> responses = sendReads(cluster, 20, 2_000);
+        assertThat(responses).allMatch(response -> response.result() instanceof Result.Success);
+        assertThat(cluster.getNode(0, 0).lookupCount).isLessThan(responses.size() / 20);
+    }
+
+    @Test
+    void cacheNeverAnswersBelowATokenOrBeyondABudget() {
+        ModelCluster cluster = createLaggingCluster(true);
+        cluster.readAccount(ACCOUNT, withBudget(0));
+        SessionToken token = cluster.pay("second", ACCOUNT);
+        assertThat(getValue(cluster.readAccount(ACCOUNT, withBudget(1_000)).result())
+                        .getPayoutCount())
+                .isEqualTo(1);
+        assertThat(getValue(cluster.readAccount(ACCOUNT, withToken(token)).result())
+                        .getPayoutCount())
+                .isEqualTo(2);
+        cluster.pay("third", ACCOUNT);
+        cluster.runtime.runFor(100);
+        assertThat(getValue(cluster.readAccount(ACCOUNT, withBudget(100)).result())
+                        .getPayoutCount())
+                .isEqualTo(3);
+    }
+}
