@@ -28,6 +28,9 @@ indistinguishable from a tear.
 The cut is fsynced before any new write. Otherwise a new entry of the same size could make the intact entries behind
 a torn one valid again.
 
+The crash test detects the removal of each of three safeguards. Of 60 seeds, 42 fail without the cut, 26 without the
+directory fsync between deletions, and 11 when a segment is deleted before its trim is durable.
+
 ## Preallocation pays
 
 One append and one sync in a loop for 1.2 s, three alternating runs each. A writer is a journal of its own.

@@ -37,7 +37,8 @@ record Entry(EntryType type, int shard, ByteString payload) {
         int payloadBytes = payload.getSerializedSize();
         target.putInt(0).putInt(payloadBytes).put(type.getCode()).putInt(shard);
         try {
-            payload.writeTo(CodedOutputStream.newInstance(target.array(), target.position(), payloadBytes));
+            payload.writeTo(CodedOutputStream.newInstance(
+                    target.array(), target.arrayOffset() + target.position(), payloadBytes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -72,7 +73,8 @@ record Entry(EntryType type, int shard, ByteString payload) {
                 || source.getInt(start) != computeChecksum(source, start, size, salt, fileOffset)) {
             return null;
         }
-        ByteString payload = UnsafeByteOperations.unsafeWrap(source.array(), start + HEADER_BYTES, size - HEADER_BYTES);
+        ByteString payload = UnsafeByteOperations.unsafeWrap(
+                source.array(), source.arrayOffset() + start + HEADER_BYTES, size - HEADER_BYTES);
         return new Entry(type, source.getInt(start + SHARD_OFFSET), payload);
     }
 
@@ -88,7 +90,7 @@ record Entry(EntryType type, int shard, ByteString payload) {
     private static int computeChecksum(ByteBuffer buffer, int start, int size, long salt, long fileOffset) {
         CRC32C checksum = new CRC32C();
         checksum.update(Longs.toByteArray(salt + fileOffset));
-        checksum.update(buffer.array(), start + LENGTH_OFFSET, size - LENGTH_OFFSET);
+        checksum.update(buffer.array(), buffer.arrayOffset() + start + LENGTH_OFFSET, size - LENGTH_OFFSET);
         return (int) checksum.getValue();
     }
 }

@@ -76,7 +76,7 @@ record SegmentHeader(long sequence, long salt, long previousLength, List<ShardCh
 
     private static int computeChecksum(ByteBuffer buffer, int start, int size) {
         CRC32C checksum = new CRC32C();
-        checksum.update(buffer.array(), start, size);
+        checksum.update(buffer.array(), buffer.arrayOffset() + start, size);
         return (int) checksum.getValue();
     }
 }
