@@ -13,13 +13,13 @@ import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
-import picocli.CommandLine;
 
 /** The root of the command line. */
 @Command(

@@ -54,7 +54,7 @@ final class GatewayService implements Service {
 
     @Override
     public boolean isReady() {
-        return true;
+        return provider.isReady();
     }
 
     @Override

@@ -9,26 +9,28 @@ import java.util.List;
 /** Runs a {@link Node} on its journal and its RocksDB state. */
 final class NodeService implements Service {
     private final LoopRuntime runtime;
-    private final Stores stores;
-    private final Node node;
+    private final OpenNode opened;
 
-    private record Stores(OpenLog log, KeyValueStore state) {}
+    private record OpenNode(OpenLog log, KeyValueStore state, Node node) {}
 
     NodeService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
-        Environment environment = runtime.getEnvironment();
-        stores = directory.openStore(() -> runtime.call(() -> openStores(directory, environment)));
-        node = runtime.call(() -> new Node(environment, stores.log().store(), stores.state()));
-        runtime.start(node::start);
+        opened = directory.openStore(() -> runtime.call(() -> openNode(directory, runtime.getEnvironment())));
+        runtime.start(opened.node()::start);
     }
 
-    private static Stores openStores(DataDirectory directory, Environment environment) {
+    private static OpenNode openNode(DataDirectory directory, Environment environment) {
         OpenLog log = OpenLog.open(directory, environment);
+        KeyValueStore state = null;
         try {
-            return new Stores(log, RocksKeyValueStore.open(directory.getStatePath()));
+            state = RocksKeyValueStore.open(directory.getStatePath());
+            return new OpenNode(log, state, new Node(environment, log.store(), state));
         } catch (RuntimeException e) {
-            log.close();
-            throw e;
+            // A failure to close is suppressed, so that the caller sees the original cause.
+            try (KeyValueStore _ = state;
+                    log) {
+                throw e;
+            }
         }
     }
 
@@ -39,14 +41,14 @@ final class NodeService implements Service {
 
     @Override
     public boolean isReady() {
-        return true;
+        return opened.node().findPrimary().isPresent();
     }
 
     @Override
     public void stop() {
-        runtime.stop(node::stop);
+        runtime.stop(opened.node()::stop);
         // The log first: the state must never be durable beyond it.
-        runtime.run(stores.log()::close);
-        stores.state().close();
+        runtime.run(opened.log()::close);
+        opened.state().close();
     }
 }

@@ -36,6 +36,7 @@ public final class ServerProcess {
 
     private final ProcessConfig config;
     private final @Nullable DataDirectory directory;
+    private volatile boolean failed;
 
     private ServerProcess(ProcessConfig config, @Nullable DataDirectory directory) {
         this.config = config;
@@ -131,11 +132,12 @@ public final class ServerProcess {
                 () -> haltOnError(new TimeoutException("The stop took over %d s".formatted(STOP_TIMEOUT.toSeconds()))));
         service.stop();
         LOG.info("Stopped");
-        exit(0);
+        exit(failed ? FATAL_ERROR_EXIT_CODE : 0);
     }
 
     /** Ends the process without an orderly stop, which would write state that the error has made doubtful. */
     private void haltOnError(Throwable error) {
+        failed = true;
         try {
             // The report can block on the disk that has just failed.
             runAfter(FAILURE_REPORT_TIMEOUT, () -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
@@ -150,8 +152,7 @@ public final class ServerProcess {
         }
     }
 
-    /** Synchronized, so that an orderly stop cannot report success while a fatal error is being reported. */
-    private static synchronized void exit(int exitCode) {
+    private static void exit(int exitCode) {
         try {
             LogConfigurator.stopLogging();
         } finally {

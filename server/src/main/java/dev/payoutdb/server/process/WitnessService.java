@@ -2,21 +2,19 @@ package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.witness.Witness;
-import dev.payoutdb.storage.log.LogStore;
 import java.util.List;
 
 /** Runs a {@link Witness} on its journal. */
 final class WitnessService implements Service {
     private final LoopRuntime runtime;
-    private final LogStore log;
+    private final OpenLog log;
     private final Witness witness;
 
     WitnessService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
         Environment environment = runtime.getEnvironment();
-        log = directory.openStore(
-                () -> runtime.call(() -> OpenLog.open(directory, environment).store()));
-        witness = runtime.call(() -> new Witness(environment, log));
+        log = directory.openStore(() -> runtime.call(() -> OpenLog.open(directory, environment)));
+        witness = runtime.call(() -> new Witness(environment, log.store()));
         runtime.start(witness::start);
     }
 

@@ -3,12 +3,10 @@ package dev.payoutdb.server.security;
 import com.google.common.net.InetAddresses;
 import dev.payoutdb.server.config.ConfigurationException;
 import java.io.IOException;
-import java.io.StringReader;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
@@ -16,10 +14,8 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
@@ -36,7 +32,6 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.io.pem.PemReader;
 
 /** A self-signed authority that issues ECDSA P-256 certificates. */
 final class CertificateAuthority {
@@ -72,27 +67,19 @@ final class CertificateAuthority {
             X509v3CertificateBuilder builder = createBuilder(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
-            PrivateFiles.write(
-                    keyFile, encodePem("PRIVATE KEY", keys.getPrivate().getEncoded()));
-            PrivateFiles.write(
-                    certificateFile,
-                    encodePem("CERTIFICATE", sign(builder, keys.getPrivate()).getEncoded()));
+            PrivateFiles.write(keyFile, Pem.encode(keys.getPrivate()));
+            PrivateFiles.write(certificateFile, Pem.encode(sign(builder, keys.getPrivate())));
         }
-        X509Certificate certificate = ProcessSecrets.readCertificate(certificateFile);
+        X509Certificate certificate = Pem.readCertificate(certificateFile);
         if (!certificate.getSubjectX500Principal().equals(subject)) {
             throw new ConfigurationException("%s has the subject %s, which is not that of cluster_id=%s"
                     .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
         }
-        try (PemReader reader = new PemReader(new StringReader(Files.readString(keyFile)))) {
-            PKCS8EncodedKeySpec key =
-                    new PKCS8EncodedKeySpec(reader.readPemObject().getContent());
-            return new CertificateAuthority(
-                    certificate, KeyFactory.getInstance("EC").generatePrivate(key));
-        }
+        return new CertificateAuthority(certificate, Pem.readPrivateKey(keyFile));
     }
 
     String getCertificatePem() throws GeneralSecurityException {
-        return encodePem("CERTIFICATE", certificate.getEncoded());
+        return Pem.encode(certificate);
     }
 
     /** Issues a certificate for TLS clients and servers, with {@code hosts} as its alternative names. */
@@ -117,9 +104,7 @@ final class CertificateAuthority {
                     .toArray(GeneralName[]::new);
             builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
         }
-        return new IssuedCertificate(
-                encodePem("CERTIFICATE", sign(builder, privateKey).getEncoded()),
-                encodePem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+        return new IssuedCertificate(Pem.encode(sign(builder, privateKey)), Pem.encode(keys.getPrivate()));
     }
 
     private static X509v3CertificateBuilder createBuilder(
@@ -153,10 +138,5 @@ final class CertificateAuthority {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
         return generator.generateKeyPair();
-    }
-
-    private static String encodePem(String type, byte[] content) {
-        String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
-        return "-----BEGIN " + type + "-----\n" + base64 + "\n-----END " + type + "-----\n";
     }
 }

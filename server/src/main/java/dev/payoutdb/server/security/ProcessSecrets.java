@@ -3,11 +3,9 @@ package dev.payoutdb.server.security;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.config.ConfigurationException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import javax.security.auth.x500.X500Principal;
 
@@ -77,7 +75,7 @@ public record ProcessSecrets(Path directory) {
                 throw new ConfigurationException(
                         "Other users can access %s. Run 'chmod 700' on it.".formatted(directory));
             }
-            X509Certificate certificate = readCertificate(getCertificate());
+            X509Certificate certificate = Pem.readCertificate(getCertificate());
             certificate.checkValidity();
             X500Principal expected = ProcessSubject.create(topology, processName);
             if (!certificate.getSubjectX500Principal().equals(expected)) {
@@ -85,14 +83,8 @@ public record ProcessSecrets(Path directory) {
                         .formatted(getCertificate(), certificate.getSubjectX500Principal(), expected));
             }
             return certificate;
-        } catch (IOException | CertificateException e) {
+        } catch (IOException | GeneralSecurityException e) {
             throw new ConfigurationException("Cannot use the certificate %s: %s".formatted(getCertificate(), e), e);
-        }
-    }
-
-    static X509Certificate readCertificate(Path file) throws IOException, CertificateException {
-        try (InputStream input = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
         }
     }
 }

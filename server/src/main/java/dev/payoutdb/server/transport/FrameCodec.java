@@ -2,6 +2,7 @@ package dev.payoutdb.server.transport;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.payoutdb.core.proto.Envelope;
@@ -27,6 +28,11 @@ final class FrameCodec {
 
     /** Saves an allocation for each small message. Parsing copies out of it. */
     private final byte[] scratch = new byte[64 << 10];
+
+    /** Loads the native library now, so that the first large transfer, which is often a recovery, does not wait. */
+    FrameCodec() {
+        Native.load();
+    }
 
     static void encodeKeepalive(ByteBuf output) {
         output.writeInt(0);

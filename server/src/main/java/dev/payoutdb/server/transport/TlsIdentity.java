@@ -1,6 +1,7 @@
 package dev.payoutdb.server.transport;
 
 import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.security.Pem;
 import dev.payoutdb.server.security.ProcessSecrets;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -9,9 +10,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import java.nio.file.Path;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
 
@@ -25,26 +27,27 @@ public final class TlsIdentity {
     /** Uses BoringSSL where its native library loads, and otherwise the JDK. See journal/transport.md. */
     public TlsIdentity(ProcessSecrets secrets) {
         SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
-        Path certificate = secrets.getCertificate();
-        Path key = secrets.getPrivateKey();
         try {
+            X509Certificate authority = Pem.readCertificate(secrets.getAuthorityCertificate());
+            X509Certificate certificate = Pem.readCertificate(secrets.getCertificate());
+            PrivateKey key = Pem.readPrivateKey(secrets.getPrivateKey());
             clientContext = SslContextBuilder.forClient()
                     .sslProvider(provider)
                     .protocols(PROTOCOL)
-                    .keyManager(certificate.toFile(), key.toFile())
-                    .trustManager(secrets.getAuthorityCertificate().toFile())
+                    .keyManager(key, certificate)
+                    .trustManager(authority)
                     // A certificate names a process, not a host. Connection compares that name after the handshake.
                     .endpointIdentificationAlgorithm(null)
                     .build();
-            serverContext = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+            serverContext = SslContextBuilder.forServer(key, certificate)
                     .sslProvider(provider)
                     .protocols(PROTOCOL)
-                    .trustManager(secrets.getAuthorityCertificate().toFile())
+                    .trustManager(authority)
                     .clientAuth(ClientAuth.REQUIRE)
                     .build();
-        } catch (SSLException | IllegalArgumentException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new ConfigurationException(
-                    "Cannot load the TLS files in %s: %s".formatted(secrets.directory(), e.getMessage()), e);
+                    "Cannot load the TLS files in %s: %s".formatted(secrets.directory(), e), e);
         }
     }
 

@@ -1,0 +1,47 @@
+package dev.payoutdb.server.security;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+
+/**
+ * Reads and writes PEM with the JDK alone. Given a key file, Netty would load Bouncy Castle's provider, which adds 800
+ * classes to the start of every process.
+ */
+public final class Pem {
+    private Pem() {}
+
+    public static X509Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        }
+    }
+
+    /** Reads an unencrypted PKCS#8 elliptic-curve key. */
+    public static PrivateKey readPrivateKey(Path file) throws IOException, GeneralSecurityException {
+        String base64 = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
+        return KeyFactory.getInstance("EC")
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+    }
+
+    static String encode(X509Certificate certificate) throws GeneralSecurityException {
+        return encode("CERTIFICATE", certificate.getEncoded());
+    }
+
+    static String encode(PrivateKey key) {
+        return encode("PRIVATE KEY", key.getEncoded());
+    }
+
+    private static String encode(String type, byte[] content) {
+        String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+        return "-----BEGIN " + type + "-----\n" + base64 + "\n-----END " + type + "-----\n";
+    }
+}

@@ -1,0 +1,113 @@
+package dev.payoutdb.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.payoutdb.server.config.TestTopologies;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import dev.payoutdb.storage.log.CorruptLogException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    private final TopologyFile topology = TestTopologies.createTopology(1);
+
+    @TempDir
+    Path path;
+
+    @Test
+    void refusesAnotherProcessClusterOrShardCount() {
+        open(topology, "node-0-0").close();
+        TopologyFile otherCluster = new TopologyFile(
+                "other",
+                topology.signOff(),
+                topology.shardWitnessGroups(),
+                topology.settings(),
+                topology.provider(),
+                "secrets",
+                topology.processes());
+
+        assertThatThrownBy(() -> open(topology, "node-0-1")).hasMessageContaining("has name=node-0-0");
+        assertThatThrownBy(() -> open(otherCluster, "node-0-0")).hasMessageContaining("has cluster_id=test");
+        assertThatThrownBy(() -> open(TestTopologies.createTopology(2), "node-0-0"))
+                .hasMessageContaining("has shard_count=1");
+        open(topology, "node-0-0").close();
+    }
+
+    @Test
+    void refusesADirectoryInUse() {
+        try (DataDirectory _ = open(topology, "node-0-0")) {
+            assertThatThrownBy(() -> open(topology, "node-0-0")).hasMessageContaining("in use");
+        }
+    }
+
+    @Test
+    void leavesAnUnrelatedDirectoryUntouched() throws IOException {
+        Files.writeString(path.resolve("notes.txt"), "text");
+        assertThatThrownBy(() -> open(topology, "node-0-0")).hasMessageContaining("not a payoutdb data directory");
+        assertThat(path.toFile().list()).containsExactly("notes.txt");
+    }
+
+    @Test
+    void formatsOnlyOnce(@TempDir Path configDirectory) {
+        Path topologyPath = configDirectory.resolve("topology.json");
+        topology.write(topologyPath);
+        Formatter.format(topologyPath, "witness-east", path);
+        assertThatThrownBy(() -> Formatter.format(topologyPath, "witness-east", path))
+                .hasMessageContaining("not empty");
+    }
+
+    @Test
+    void setsCorruptRocksDbFilesAsideAndStartsEmpty() throws IOException {
+        byte[] key = {1};
+        try (DataDirectory directory = open(topology, "node-0-0")) {
+            try (KeyValueStore store = RocksKeyValueStore.open(directory.getStatePath())) {
+                store.write(List.of(new KeyValueStore.Mutation(key, key)));
+                store.flush();
+            }
+            try (Stream<Path> files = Files.walk(directory.getStatePath())) {
+                Path table = files.filter(file -> file.toString().endsWith(".sst"))
+                        .findFirst()
+                        .orElseThrow();
+                Files.write(table, new byte[(int) Files.size(table)]);
+            }
+            try (KeyValueStore store = directory.openStore(() -> RocksKeyValueStore.open(directory.getStatePath()))) {
+                assertThat(store.get(key)).isNull();
+            }
+            assertThat(path.resolve("corrupt-1/state")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void setsTheStoreAsideAfterCorruptionButNotAfterOtherFailures() throws IOException {
+        RuntimeException diskFull = new UncheckedIOException(new IOException("No space left on device"));
+        try (DataDirectory directory = open(topology, "node-0-0")) {
+            Files.createDirectory(directory.getLogPath());
+            assertThatThrownBy(() -> directory.openStore(() -> {
+                        throw diskFull;
+                    }))
+                    .isSameAs(diskFull);
+            directory.recordFailure(diskFull);
+        }
+        try (DataDirectory directory = open(topology, "node-0-0")) {
+            assertThat(directory.getLogPath()).exists();
+            directory.recordFailure(new IllegalStateException(new CorruptLogException("Checksum mismatch")));
+        }
+        try (DataDirectory directory = open(topology, "node-0-0")) {
+            assertThat(directory.getLogPath()).doesNotExist();
+            assertThat(directory.countCorruptStores()).isEqualTo(1);
+        }
+    }
+
+    private DataDirectory open(TopologyFile file, String name) {
+        return DataDirectory.open(path, file, file.getProcess(name));
+    }
+}

@@ -1,0 +1,94 @@
+package dev.payoutdb.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.payoutdb.server.api.Credential;
+import dev.payoutdb.server.api.CredentialFile;
+import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.TestTopologies;
+import dev.payoutdb.server.config.TopologyFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentSecretsTest {
+    private static final String BANK_TOKEN = "bank-token-value";
+
+    private final TopologyFile topology = TestTopologies.createTopology(1);
+    private Path directory;
+    private DeploymentSecrets.Tokens tokens;
+
+    @BeforeEach
+    void generate(@TempDir Path parent) {
+        directory = parent.resolve("secrets");
+        tokens = DeploymentSecrets.generate(topology, directory, BANK_TOKEN);
+    }
+
+    @Test
+    void keepsEveryFilePrivateAndGivesTheBankCredentialToGatewaysOnly() throws IOException {
+        List<Path> bankTokenFiles = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .as(path.toString())
+                        .isEqualTo(Files.isDirectory(path) ? "rwx------" : "rw-------");
+                if (Files.isRegularFile(path) && Files.readString(path).contains(BANK_TOKEN)) {
+                    bankTokenFiles.add(path);
+                }
+            }
+        }
+        assertThat(bankTokenFiles).containsExactly(locate("gateway").getBankTokenFile());
+    }
+
+    @Test
+    void addsARouterWithoutChangingSecretsOrRevivingARevokedCredential() throws Exception {
+        X509Certificate original = Pem.readCertificate(locate("node-0-0").getCertificate());
+        new CredentialFile(locate("router").getCredentialFile()).revoke("client");
+        List<ProcessConfig> processes = new ArrayList<>(topology.processes());
+        processes.add(ProcessConfig.createRouter(
+                "added", "west", TestTopologies.allocateAddress(), 1, TestTopologies.allocateAddress()));
+
+        assertThat(DeploymentSecrets.generate(topology.withProcesses(processes), directory, null))
+                .isEqualTo(tokens);
+        assertThat(Pem.readCertificate(locate("node-0-0").getCertificate())).isEqualTo(original);
+        assertThat(locate("gateway").readBankToken()).isEqualTo(BANK_TOKEN);
+        Pem.readCertificate(locate("added").getCertificate())
+                .verify(Pem.readCertificate(locate("node-0-0").getAuthorityCertificate())
+                        .getPublicKey());
+        assertThat(new CredentialFile(locate("added").getCredentialFile()).read())
+                .extracting(Credential::name)
+                .containsExactly("auditor", "operator");
+    }
+
+    @Test
+    void zooKeeperDoesNotTrustTransportCertificates() throws Exception {
+        X509Certificate authority =
+                Pem.readCertificate(locate("coordinator-east").getZooKeeperTrustStore());
+        X509Certificate node = Pem.readCertificate(locate("node-0-0").getCertificate());
+        assertThatThrownBy(() -> node.verify(authority.getPublicKey())).isInstanceOf(GeneralSecurityException.class);
+    }
+
+    @Test
+    void refusesAnotherShardCountAndAReadableDirectory() throws IOException {
+        ProcessSecrets secrets = locate("router");
+        assertThatThrownBy(() -> secrets.verify(TestTopologies.createTopology(2).toTopology(), "router"))
+                .hasMessageContaining("OU=shards-2");
+        Files.setPosixFilePermissions(secrets.directory(), PosixFilePermissions.fromString("rwxr-xr-x"));
+        assertThatThrownBy(() -> secrets.verify(topology.toTopology(), "router"))
+                .hasMessageContaining("chmod 700");
+    }
+
+    private ProcessSecrets locate(String name) {
+        return ProcessSecrets.locate(directory, name);
+    }
+}

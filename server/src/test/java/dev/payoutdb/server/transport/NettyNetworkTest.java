@@ -1,0 +1,345 @@
+package dev.payoutdb.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.FetchReply;
+import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.StatusQuery;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.TestTopologies;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.security.DeploymentSecrets;
+import dev.payoutdb.server.security.Pem;
+import dev.payoutdb.server.security.ProcessSecrets;
+import dev.payoutdb.server.transport.TestPeer.Received;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NettyNetworkTest {
+    private static final String EAST = "node-0-0";
+    private static final String WEST = "node-0-1";
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Envelope QUERY = Envelope.newBuilder()
+            .setStatusQuery(StatusQuery.getDefaultInstance())
+            .build();
+    private static final Envelope STATUS =
+            Envelope.newBuilder().setNodeStatus(NodeStatus.getDefaultInstance()).build();
+
+    private final TopologyFile topology = TestTopologies.createTopology(2);
+    private final List<TestPeer> peers = new ArrayList<>();
+
+    @TempDir
+    Path secretsDirectory;
+
+    @BeforeEach
+    void generateSecrets() {
+        DeploymentSecrets.generate(topology, secretsDirectory, null);
+    }
+
+    @AfterEach
+    void closePeers() {
+        peers.forEach(TestPeer::close);
+        assertThat(peers).allSatisfy(peer -> assertThat(peer.fatalError).isNotDone());
+    }
+
+    @Test
+    void deliversInOrderWhatWasSentWhileConnecting() throws Exception {
+        TestPeer west = startPeer(WEST);
+        TestPeer east = startPeer(EAST);
+        for (int id = 1; id <= 500; id++) {
+            east.send(WEST, QUERY.toBuilder().setRequestId(id).build());
+        }
+        for (int id = 1; id <= 500; id++) {
+            assertThat(west.waitForMessage().envelope().getRequestId()).isEqualTo(id);
+        }
+    }
+
+    @Test
+    void repliesToEachLoopOfARouterOverItsOwnConnection() throws Exception {
+        TestPeer node = startPeer(EAST);
+        for (String loopName : List.of("router#0", "router#1")) {
+            TestPeer router = startPeer(loopName);
+            router.send(EAST, QUERY);
+            assertThat(node.waitForMessage()).isEqualTo(new Received(loopName, QUERY));
+            node.send(loopName, STATUS);
+            assertThat(router.waitForMessage()).isEqualTo(new Received(EAST, STATUS));
+        }
+        node.send("router#2", STATUS);
+        await().atMost(TIMEOUT).until(() -> node.countDropped("unreachable") == 1);
+    }
+
+    @Test
+    void compressesALargeMessageBetweenSitesAndCarriesAnIncompressibleOne() throws Exception {
+        TestPeer west = startPeer(WEST);
+        TestPeer east = startPeer(EAST);
+        Envelope zeros = createFetchReply(new byte[4 << 20]);
+        east.send(WEST, zeros);
+        assertThat(west.waitForMessage().envelope().equals(zeros)).isTrue();
+        assertThat(east.countSentBytes()).isLessThan(64 << 10);
+
+        Envelope random = createFetchReply(createRandomBytes(Network.MAX_MESSAGE_BYTES - 100));
+        east.send(WEST, random);
+        assertThat(west.waitForMessage().envelope().equals(random)).isTrue();
+    }
+
+    @Test
+    void dropsAnOversizedMessageAtTheSender() {
+        TestPeer east = startPeer(EAST);
+        east.send(WEST, createFetchReply(new byte[Network.MAX_MESSAGE_BYTES]));
+        await().atMost(TIMEOUT).until(() -> east.countDropped("oversized") == 1);
+    }
+
+    @Test
+    void rejectsACertificateOfAnotherAuthority(@TempDir Path otherDirectory) throws IOException {
+        DeploymentSecrets.generate(topology, otherDirectory, null);
+        ProcessSecrets otherSecrets = ProcessSecrets.locate(otherDirectory, EAST);
+        // The dialer trusts the listener, so only the listener's check can refuse the connection.
+        Files.copy(
+                locateSecrets(EAST).getAuthorityCertificate(),
+                otherSecrets.getAuthorityCertificate(),
+                StandardCopyOption.REPLACE_EXISTING);
+        TestPeer west = startPeer(WEST);
+        startPeer(topology, EAST, otherSecrets).send(WEST, QUERY);
+
+        await().atMost(TIMEOUT).until(() -> west.countClosed("rejected") > 0);
+        assertThat(west.received).isEmpty();
+    }
+
+    @Test
+    void rejectsADialerWithTheCertificateOfAnotherProcess() {
+        TestPeer west = startPeer(WEST);
+        startPeer(topology, EAST, locateSecrets("node-1-0")).send(WEST, QUERY);
+
+        await().atMost(TIMEOUT).until(() -> west.countClosed("rejected") > 0);
+        assertThat(west.received).isEmpty();
+    }
+
+    @Test
+    void sendsNothingToAListenerWithTheCertificateOfAnotherProcess() {
+        TestPeer west = startPeer(topology, WEST, locateSecrets("node-1-1"));
+        TestPeer east = startPeer(EAST);
+        east.send(WEST, QUERY);
+
+        await().atMost(TIMEOUT).until(() -> east.countClosed("rejected") > 0 && east.countDropped("unreachable") == 1);
+        assertThat(west.received).isEmpty();
+    }
+
+    @Test
+    void dropsAHandoverFromAnotherShardAndKeepsTheConnection() throws Exception {
+        TestPeer gateway = startPeer("gateway");
+        TestPeer node = startPeer(EAST);
+        Envelope.Builder handover = Envelope.newBuilder().setHandover(Handover.getDefaultInstance());
+        node.send("gateway", handover.setShard(1).build());
+        node.send("gateway", handover.setShard(0).build());
+
+        assertThat(gateway.waitForMessage().envelope().getShard()).isZero();
+        assertThat(gateway.countDropped("unauthorized")).isEqualTo(1);
+    }
+
+    /** The headers: oversized, invalid Protobuf, compressed without a length, compressed with an oversized length. */
+    @ParameterizedTest
+    @ValueSource(ints = {Network.MAX_MESSAGE_BYTES + 1, 8, 0x80000002, 0x80000008})
+    void closesOnlyTheConnectionOfAMalformedFrame(int header) throws Exception {
+        TestPeer west = startPeer(WEST);
+        try (Socket socket = connectRaw(EAST, Lane.CONTROL)) {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(12)
+                            .putInt(header)
+                            .putLong(0x7F7F7F7F7F7F7F7FL)
+                            .array());
+            await().atMost(TIMEOUT).until(() -> west.countClosed("rejected") == 1);
+        }
+        startPeer(EAST).send(WEST, QUERY);
+        assertThat(west.waitForMessage()).isEqualTo(new Received(EAST, QUERY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\n",
+                "GET / HTTP/1.1\r\n",
+                "PAYOUTDB/2 node-0-0 node-0-1 control\n",
+                "PAYOUTDB/1 unknown node-0-1 control\n",
+                "PAYOUTDB/1 node-0-0 node-1-1 control\n",
+                "PAYOUTDB/1 node-0-0#1 node-0-1 control\n",
+                "PAYOUTDB/1 node-0-0 node-0-1 control\nplaintext instead of TLS"
+            })
+    void rejectsAnInvalidPreamble(String text) throws IOException {
+        TestPeer west = startPeer(WEST);
+        try (Socket socket = openSocket()) {
+            socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
+            await().atMost(TIMEOUT).until(() -> west.countClosed("rejected") == 1);
+        }
+    }
+
+    @Test
+    void reconnectsByItselfToAPeerThatRestartsAtANewAddress() throws Exception {
+        TestPeer node = startPeer(WEST);
+        TestPeer router = startPeer("router#0");
+        router.loop.execute(() -> router.network.keepConnected(WEST));
+        router.send(WEST, QUERY);
+        node.waitForMessage();
+        node.close();
+
+        Address address =
+                new Address("localhost", TestTopologies.allocateAddress().port());
+        TopologyFile moved = TestTopologies.replaceProcess(
+                topology,
+                ProcessConfig.createNode(WEST, "west", 0, address, address, TestTopologies.allocateAddress()));
+        TestPeer restarted = startPeer(moved, WEST, locateSecrets(WEST));
+        router.topologySource.update(moved);
+        // A node cannot dial a router, so this message arrives only after the router has redialed.
+        await().atMost(TIMEOUT).until(() -> {
+            restarted.send("router#0", STATUS);
+            return !router.received.isEmpty();
+        });
+    }
+
+    @Test
+    void closesASilentConnectionAfterThreeSeconds() throws Exception {
+        TestPeer west = startPeer(WEST);
+        try (Socket _ = connectRaw(EAST, Lane.CONTROL)) {
+            await().atLeast(Duration.ofMillis(2_500))
+                    .atMost(Duration.ofSeconds(6))
+                    .until(() -> west.countClosed("timeout") == 1);
+        }
+    }
+
+    @Test
+    void keepsAConnectionWhoseFrameTakesLongerThanTheTimeout() throws Exception {
+        TestPeer west = startPeer(WEST);
+        Envelope envelope = createFetchReply(createRandomBytes(40));
+        try (Socket socket = connectRaw(EAST, Lane.REPLICATION)) {
+            DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            output.writeInt(envelope.getSerializedSize());
+            for (byte value : envelope.toByteArray()) {
+                output.write(value);
+                Thread.sleep(100);
+            }
+            assertThat(west.waitForMessage().envelope()).isEqualTo(envelope);
+        }
+    }
+
+    @Test
+    void keepsAnIdleConnectionThroughAShortPause() throws Exception {
+        TestPeer west = startPeer(WEST);
+        TestPeer east = startPeer(EAST);
+        east.send(WEST, QUERY);
+        west.waitForMessage();
+        west.loop.schedule(950, () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(950)));
+        Thread.sleep(4_500);
+        assertThat(east.countClosed("timeout") + west.countClosed("timeout")).isZero();
+    }
+
+    @Test
+    void boundsWhatItQueuesForAPeerThatDoesNotRead() throws Exception {
+        TestPeer west = startPeer(WEST);
+        Envelope page = createFetchReply(createRandomBytes(1 << 20));
+        try (Socket _ = connectRaw(EAST, Lane.REPLICATION)) {
+            for (int index = 0; index < 120; index++) {
+                west.send(EAST, page);
+            }
+            await().atMost(TIMEOUT).until(() -> west.countDropped("queue_full") >= 20);
+        }
+    }
+
+    @Test
+    void treatsAnExceptionFromAReceiverATaskATimerOrBlockingWorkAsFatal() throws Exception {
+        RuntimeException defect = new IllegalStateException("defect");
+        Runnable failing = () -> {
+            throw defect;
+        };
+        List<Consumer<TestPeer>> triggers = List.of(
+                peer -> peer.loop.execute(failing),
+                peer -> peer.loop.schedule(1, failing),
+                peer -> peer.loop.executeBlocking(failing, () -> {}),
+                peer -> {
+                    peer.loop.execute(() -> peer.network.setReceiver((_, _) -> failing.run()));
+                    startPeer(EAST).send(WEST, QUERY);
+                });
+        for (Consumer<TestPeer> trigger : triggers) {
+            try (TestPeer peer = new TestPeer(topology, WEST, locateSecrets(WEST))) {
+                trigger.accept(peer);
+                assertThat(peer.fatalError.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                        .isSameAs(defect);
+            }
+        }
+    }
+
+    private TestPeer startPeer(String peerName) {
+        return startPeer(topology, peerName, locateSecrets(Preamble.getProcessName(peerName)));
+    }
+
+    private TestPeer startPeer(TopologyFile file, String peerName, ProcessSecrets secrets) {
+        peers.add(new TestPeer(file, peerName, secrets));
+        return peers.getLast();
+    }
+
+    private ProcessSecrets locateSecrets(String processName) {
+        return ProcessSecrets.locate(secretsDirectory, processName);
+    }
+
+    private Socket openSocket() throws IOException {
+        Address address = topology.getProcess(WEST).listenAddress();
+        Socket socket = new Socket(address.host(), address.port());
+        socket.setSoTimeout((int) TIMEOUT.toMillis());
+        return socket;
+    }
+
+    /** Connects to {@link #WEST} with the JDK's TLS, and returns once it has accepted the certificate. */
+    private Socket connectRaw(String source, Lane lane) throws Exception {
+        ProcessSecrets secrets = locateSecrets(source);
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(Pem.readPrivateKey(secrets.getPrivateKey()), Pem.readCertificate(secrets.getCertificate()))
+                .trustManager(Pem.readCertificate(secrets.getAuthorityCertificate()))
+                .build();
+        Socket plain = openSocket();
+        plain.getOutputStream().write(new Preamble(source, WEST, lane).encode());
+        Socket socket = tls.context().getSocketFactory().createSocket(plain, "localhost", plain.getPort(), true);
+        assertThat(socket.getInputStream().readNBytes(FrameCodec.HEADER_BYTES)).containsOnly(0);
+        return socket;
+    }
+
+    private static Envelope createFetchReply(byte[] evidence) {
+        LogChunk.Builder chunk = LogChunk.newBuilder().setEvidence(ByteString.copyFrom(evidence));
+        return Envelope.newBuilder()
+                .setFetchReply(FetchReply.newBuilder().addChunks(chunk))
+                .build();
+    }
+
+    private static byte[] createRandomBytes(int length) {
+        byte[] bytes = new byte[length];
+        new Random(1).nextBytes(bytes);
+        return bytes;
+    }
+}
