@@ -39,6 +39,7 @@ public final class Demo {
 
             output.printHeading("Verdict: the clients' record, checked against the API and the bank's log");
             load.stop();
+output.printStep("Checking %,d payouts and the recorded reads.", scenario.getGenerator().getHistory().getPayoutCount());
             Verdict verdict = scenario.checkHistory();
             output.printIndented(verdict.format());
             Scenario.checkExpectation(

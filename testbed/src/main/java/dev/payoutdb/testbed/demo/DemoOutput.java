@@ -5,7 +5,11 @@ import com.google.errorprone.annotations.FormatMethod;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Prints the demo's progress, with the seconds since its start. */
 final class DemoOutput {
@@ -43,16 +47,19 @@ final class DemoOutput {
         printStep(
                 "Gap ledger %s lists %,d payouts from log positions %,d to %,d:",
                 ledger.id(), ledger.getEntryCount(), ledger.replayPosition() + 1, ledger.endPosition());
-        printIndented("  %-14s %-10s %8s %20s".formatted("STATUS", "STATE", "COUNT", "AMOUNT"));
-        for (JsonNode total : ledger.totals()) {
-            printIndented(String.format(
-                    Locale.ROOT,
-                    "  %-14s %-10s %,8d %,16.2f %s",
-                    total.path("status").asText(),
-                    total.path("state").asText(),
-                    total.path("count").asLong(),
-                    new BigDecimal(total.path("amount").asText()),
-                    total.path("currency").asText()));
-        }
+        Map<String, List<JsonNode>> totalsByLabel = ledger.totals().valueStream()
+                .collect(Collectors.groupingBy(
+                        total -> total.path("status").asText() + ", " + total.path("state").asText(), TreeMap::new, Collectors.toList()));
+        totalsByLabel.forEach((label, totals) -> printIndented(String.format(
+                Locale.ROOT,
+                "  %-22s %,6d   %s",
+                label,
+                totals.stream().mapToLong(total -> total.path("count").asLong()).sum(),
+                totals.stream().map(DemoOutput::formatAmount).sorted().collect(Collectors.joining(" + ")))));
+    }
+
+    private static String formatAmount(JsonNode total) {
+        BigDecimal amount = new BigDecimal(total.path("amount").asText());
+        return String.format(Locale.ROOT, "%s %,." + amount.scale() + "f", total.path("currency").asText(), amount);
     }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HistoryChecker {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryChecker.class);
-    private static final int PARALLEL_REQUESTS = 8;
+    private static final int PARALLEL_REQUESTS = 32;
     private static final int MAX_PASSES = 3;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 

@@ -63,7 +63,12 @@ final class RouterClient {
             options.setTrustOptions(
                     new PemTrustOptions().addCertPath(endpoints.caFile().toString()));
         }
-        this.client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(maxConnections));
+        this.client = vertx.httpClientBuilder()
+                .with(options)
+                .with(new PoolOptions().setHttp1MaxSize(maxConnections))
+                // A reset fails the connection's request. Without a handler, Vert.x would also log it.
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
         this.urls = endpoints.apiUrls();
         this.authorization = "Bearer " + endpoints.clientToken();
         this.timeoutMs = timeout.toMillis();
