@@ -39,7 +39,7 @@ public final class DemoCommand implements Callable<Integer> {
         if (Files.exists(directory.resolve(ClusterFile.FILE_NAME))) {
             throw new CommandException("%s already holds a cluster. The demo needs a new one.".formatted(directory));
         }
-        if (!Demo.run(directory, output)) {
+        if (!Demo.run(directory, keptDirectory == null, output)) {
             throw new CommandException("The demo failed. The logs are in " + directory.resolve("logs"));
         }
         if (keptDirectory == null) {

@@ -144,6 +144,13 @@ final class ClusterDirectory {
         }
     }
 
+    void delete() {
+        callLocked(() -> {
+            deleteRecursively(root);
+            return root;
+        });
+    }
+
     static void deleteRecursively(Path path) {
         try {
             if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and stops a whole cluster, each kind of process in its turn. */
+/** Starts a whole cluster, and stops it in order. */
 final class ClusterLifecycle {
     private static final int MAX_PORT = 65_535;
 
@@ -74,7 +74,7 @@ final class ClusterLifecycle {
         ClusterSpec spec = choosePorts(readSpec(options));
         try {
             new ClusterInstaller(directory, spec).install();
-            watchdog = new ClusterWatchdog(directory, supervisor);
+            watchdog = new ClusterWatchdog(directory, supervisor, options.temporary);
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot set up the cluster in " + directory.getRoot(), exception);
         }
@@ -127,15 +127,10 @@ final class ClusterLifecycle {
     }
 
     private void startProcesses(ClusterFile file, Consumer<String> progressListener) {
-        List<String> nodes = file.getProcessNames(process -> process.kind().equals(ClusterProcess.NODE));
-        List<String> services = file.getProcessNames(process -> !process.kind().equals(ClusterProcess.NODE));
-        progressListener.accept("Starting %d processes: proxy, provider, coordinators, witnesses, gateways and routers"
-                .formatted(services.size()));
-        supervisor.launch(services);
-        supervisor.awaitHealthy(services);
-        progressListener.accept("Starting %d nodes".formatted(nodes.size()));
-        supervisor.launch(nodes);
-        supervisor.awaitHealthy(nodes);
+        List<String> names = file.getProcessNames(_ -> true);
+        progressListener.accept("Starting %d processes".formatted(names.size()));
+        supervisor.launch(names);
+        supervisor.awaitHealthy(names);
         progressListener.accept("Waiting until every shard serves from east");
         new ClusterReadiness(directory.readClusterFile(), true).awaitReady();
     }

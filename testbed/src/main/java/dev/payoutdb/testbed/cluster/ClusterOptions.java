@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * stored value.
  */
 public final class ClusterOptions {
+    /** Disables the optimizing compiler, which costs a short run more CPU time than it saves. */
+    public static final String QUICK_START_JVM_OPTION = "-XX:TieredStopAtLevel=1";
+
     final Path directory;
     final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     final Map<String, String> providerSettings = new LinkedHashMap<>();
@@ -48,6 +51,7 @@ public final class ClusterOptions {
     Boolean latencyEnabled;
 
     boolean detached;
+    boolean temporary;
     Consumer<String> progressListener = _ -> {};
 
     public ClusterOptions(Path directory) {
@@ -152,6 +156,13 @@ public final class ClusterOptions {
     @CanIgnoreReturnValue
     public ClusterOptions setDetached(boolean detached) {
         this.detached = detached;
+        return this;
+    }
+
+    /** True also deletes the directory if this JVM exits while the cluster is up, as on Ctrl-C. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setTemporary(boolean temporary) {
+        this.temporary = temporary;
         return this;
     }
 

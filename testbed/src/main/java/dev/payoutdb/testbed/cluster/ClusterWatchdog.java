@@ -12,22 +12,31 @@ public final class ClusterWatchdog {
     private final Process process;
     private final Thread shutdownHook;
 
-    ClusterWatchdog(ClusterDirectory directory, ProcessSupervisor supervisor) throws IOException {
+    ClusterWatchdog(ClusterDirectory directory, ProcessSupervisor supervisor, boolean temporary) throws IOException {
         process = new LaunchCommands(directory, directory.readSpec())
-                .createWatchdogBuilder()
+                .createWatchdogBuilder(temporary)
                 .start();
         shutdownHook = new Thread(
                 () -> {
-                    supervisor.abort();
+                    abortCluster(directory, supervisor, temporary);
                     stopProcess();
                 },
                 "cluster-shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
+    /** The arguments are the cluster's directory, and whether to delete it. */
     public static void main(String[] arguments) throws IOException {
         System.in.transferTo(OutputStream.nullOutputStream());
-        new ProcessSupervisor(new ClusterDirectory(Path.of(arguments[0]))).abort();
+        ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
+        abortCluster(directory, new ProcessSupervisor(directory), Boolean.parseBoolean(arguments[1]));
+    }
+
+    private static void abortCluster(ClusterDirectory directory, ProcessSupervisor supervisor, boolean temporary) {
+        supervisor.abort();
+        if (temporary) {
+            directory.delete();
+        }
     }
 
     /** Lets the cluster's processes outlive this JVM. */

@@ -24,7 +24,10 @@ final class LaunchCommands {
             List.of("-Xms64m", "-Xmx512m", "-XX:MaxDirectMemorySize=8g", "-XX:+UseSerialGC");
     private static final List<String> PROVIDER_JVM_OPTIONS = List.of("-Xms128m", "-Xmx2g", "-XX:+UseSerialGC");
     private static final List<String> WATCHDOG_JVM_OPTIONS =
-            List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+            List.of("-Xmx64m", "-XX:+UseSerialGC", ClusterOptions.QUICK_START_JVM_OPTION);
+
+    /** With so few processors, the optimizing compilers of all the JVMs would starve the processes themselves. */
+    private static final int MAX_PROCESSORS_WITHOUT_C2 = 4;
 
     private final ClusterDirectory directory;
     private final ClusterSpec spec;
@@ -41,6 +44,9 @@ final class LaunchCommands {
             command.addAll(List.of("taskset", "--cpu-list", cpuLists.getLast()));
         }
         List<String> jvmOptions = new ArrayList<>(getJvmOptions(process));
+        if (Runtime.getRuntime().availableProcessors() <= MAX_PROCESSORS_WITHOUT_C2) {
+            jvmOptions.add(ClusterOptions.QUICK_START_JVM_OPTION);
+        }
         for (String options : getMatchingValues(spec.jvmOptions(), process.name())) {
             Splitter.on(' ').omitEmptyStrings().split(options).forEach(jvmOptions::add);
         }
@@ -51,11 +57,11 @@ final class LaunchCommands {
         return builder;
     }
 
-    ProcessBuilder createWatchdogBuilder() {
+    ProcessBuilder createWatchdogBuilder(boolean temporary) {
         List<String> command = createSessionPrefix();
         command.addAll(createJavaCommand(WATCHDOG_JVM_OPTIONS));
         command.addAll(
-                List.of(ClusterWatchdog.class.getName(), directory.getRoot().toString()));
+                List.of(ClusterWatchdog.class.getName(), directory.getRoot().toString(), Boolean.toString(temporary)));
         return createBuilder(command, directory.getLogFile("watchdog"));
     }
 

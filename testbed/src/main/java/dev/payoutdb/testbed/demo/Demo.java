@@ -18,13 +18,19 @@ public final class Demo {
 
     private Demo() {}
 
-    /** Returns whether every scene went as expected and every promise was kept. The cluster is stopped afterwards. */
-    public static boolean run(Path directory, PrintWriter writer) throws IOException {
+    /**
+     * Returns whether every scene went as expected and every promise was kept. The cluster is stopped afterwards.
+     *
+     * @param temporary whether Ctrl-C deletes {@code directory}
+     */
+    public static boolean run(Path directory, boolean temporary, PrintWriter writer) throws IOException {
         DemoOutput output = new DemoOutput(writer);
         output.printHeading(
                 "Starting a cluster of %d shards in three sites, in %s".formatted(Scenes.SHARD_COUNT, directory));
         ClusterOptions options = new ClusterOptions(directory)
                 .setShardCount(Scenes.SHARD_COUNT)
+                .putJvmOptions("*", ClusterOptions.QUICK_START_JVM_OPTION)
+                .setTemporary(temporary)
                 .setProgressListener(line -> output.printStep("%s.", line));
         try (LocalCluster cluster = LocalCluster.up(options);
                 Scenario scenario = new Scenario(cluster, SEED)) {
@@ -39,7 +45,9 @@ public final class Demo {
 
             output.printHeading("Verdict: the clients' record, checked against the API and the bank's log");
             load.stop();
-output.printStep("Checking %,d payouts and the recorded reads.", scenario.getGenerator().getHistory().getPayoutCount());
+            output.printStep(
+                    "Checking %,d payouts and the recorded reads.",
+                    scenario.getGenerator().getHistory().getPayoutCount());
             Verdict verdict = scenario.checkHistory();
             output.printIndented(verdict.format());
             Scenario.checkExpectation(

@@ -47,9 +47,13 @@ final class DemoOutput {
         printStep(
                 "Gap ledger %s lists %,d payouts from log positions %,d to %,d:",
                 ledger.id(), ledger.getEntryCount(), ledger.replayPosition() + 1, ledger.endPosition());
-        Map<String, List<JsonNode>> totalsByLabel = ledger.totals().valueStream()
+        Map<String, List<JsonNode>> totalsByLabel = ledger.totals()
+                .valueStream()
                 .collect(Collectors.groupingBy(
-                        total -> total.path("status").asText() + ", " + total.path("state").asText(), TreeMap::new, Collectors.toList()));
+                        total -> total.path("status").asText() + ", "
+                                + total.path("state").asText(),
+                        TreeMap::new,
+                        Collectors.toList()));
         totalsByLabel.forEach((label, totals) -> printIndented(String.format(
                 Locale.ROOT,
                 "  %-22s %,6d   %s",
@@ -60,6 +64,10 @@ final class DemoOutput {
 
     private static String formatAmount(JsonNode total) {
         BigDecimal amount = new BigDecimal(total.path("amount").asText());
-        return String.format(Locale.ROOT, "%s %,." + amount.scale() + "f", total.path("currency").asText(), amount);
+        return String.format(
+                Locale.ROOT,
+                "%s %,." + amount.scale() + "f",
+                total.path("currency").asText(),
+                amount);
     }
 }

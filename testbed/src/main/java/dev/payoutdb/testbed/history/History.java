@@ -85,10 +85,7 @@ public final class History {
         return payouts.getAcknowledgedMicros(index) != PayoutTable.NEVER;
     }
 
-    /** Returns the commit that the acknowledgement of {@code index} reported. */
-    public ApiModel.Commit getAcknowledgedCommit(int index) {
-        return payouts.getCommit(index);
-    }
+    
 
     public boolean isAcknowledgedBefore(int index, long timeMicros) {
         return payouts.getAcknowledgedMicros(index) < timeMicros;

@@ -197,8 +197,8 @@ public final class Scenario implements AutoCloseable {
     public long countAcknowledgementsAfter(int shard, long epoch, long position) {
         History history = generator.getHistory();
         return IntStream.range(0, history.getPayoutCount())
-                .filter(history::isAcknowledged)
-                .mapToObj(history::getAcknowledgedCommit)
+                .mapToObj(history::getCommit)
+                .flatMap(Optional::stream)
                 .filter(commit -> commit.shard() == shard && commit.epoch() == epoch && commit.position() > position)
                 .count();
     }

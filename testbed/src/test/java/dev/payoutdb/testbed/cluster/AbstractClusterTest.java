@@ -38,7 +38,7 @@ abstract class AbstractClusterTest {
     }
 
     ClusterOptions createOptions() {
-        return new ClusterOptions(directory).setShardCount(1);
+        return new ClusterOptions(directory).setShardCount(1).putJvmOptions("*", ClusterOptions.QUICK_START_JVM_OPTION);
     }
 
     void startCluster(ClusterOptions options) throws IOException {
