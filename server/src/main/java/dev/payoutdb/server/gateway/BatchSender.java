@@ -31,6 +31,7 @@ final class BatchSender {
 
     private static final long MIN_BACKOFF_MS = 50;
     private static final int MAX_BACKOFF_DOUBLINGS = 5;
+    private static final long RATE_WINDOW_MS = 250;
 
     private final Environment environment;
     private final BankProvider provider;
@@ -38,6 +39,7 @@ final class BatchSender {
     private final ReceiptStore store;
     private final List<ShardPuller> pullers;
     private final Deque<Batch> queue = new ArrayDeque<>();
+    private final RateMeter sentPayouts = new RateMeter(RATE_WINDOW_MS);
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
     private int queuedPayoutCount;
@@ -70,6 +72,10 @@ final class BatchSender {
 
     int getInFlightRequestCount() {
         return inFlightRequestCount;
+    }
+
+    double getSentPayoutsPerSecond(long nowMs) {
+        return sentPayouts.getRatePerSecond(nowMs);
     }
 
     boolean hasBatches() {
@@ -130,6 +136,7 @@ final class BatchSender {
         queuedPayoutCount -= bodies.size();
         inFlightRequestCount++;
         limiter.takePermit();
+        sentPayouts.add(environment.loop().monotonicMillis(), bodies.size());
         provider.submit(bodies, nowNanos + timeoutNanos, result -> {
             inFlightRequestCount--;
             requestDurations.record(environment.loop().nanoTime() - nowNanos, TimeUnit.NANOSECONDS);

@@ -132,8 +132,9 @@ public final class Gateway {
         if (phase == Phase.RUNNING) {
             pullers.forEach(puller -> puller.checkTimeouts(nowMs));
             sender.removeUnsendableBatches();
+            // Pulls go first, because the provider may be briefly unready after it has accepted requests.
+            scheduler.sendPulls(nowMs, sender.getQueuedPayoutCount(), sender.getSentPayoutsPerSecond(nowMs));
             sendRequests(nowMs);
-            scheduler.sendPulls(nowMs, sender.getQueuedPayoutCount());
         } else if (phase == Phase.DRAINING && (sender.getInFlightRequestCount() == 0 || nowMs >= drainDeadlineMs)) {
             phase = Phase.FLUSHING;
             writeFinalList();

@@ -19,11 +19,14 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -42,6 +45,9 @@ public final class HttpBankProvider implements BankProvider {
     private static final long REPLENISH_INTERVAL_MS = 100;
     private static final int LOG_PAGE_SIZE = 10_000;
     private static final int WORKER_THREAD_COUNT = 4;
+    /** Bounds the queue of the I/O thread, where a request would age toward its deadline unseen by the gateway. */
+    private static final int MAX_UNWRITTEN_REQUESTS = 4;
+
     private static final int STATUS_OK = 200;
     private static final int STATUS_TOO_LARGE = 413;
     private static final int STATUS_THROTTLED = 429;
@@ -72,6 +78,8 @@ public final class HttpBankProvider implements BankProvider {
     private final Vertx vertx;
     private final Context context;
     private final WarmConnectionPool pool;
+    private final List<Long> timerIds = new ArrayList<>();
+    private final AtomicInteger unwrittenRequestCount = new AtomicInteger();
     private volatile Limits limits;
     /** Whether the last probe was answered, with credentials that the provider accepted. */
     private volatile boolean healthy;
@@ -97,13 +105,15 @@ public final class HttpBankProvider implements BankProvider {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         this.context = vertx.getOrCreateContext();
         this.pool = new WarmConnectionPool(vertx, config.url());
-        context.runOnContext(_ -> vertx.setPeriodic(0, REPLENISH_INTERVAL_MS, _ -> {
-            pool.replenish();
-            if (!healthy) {
-                probe();
-            }
-        }));
-        context.runOnContext(_ -> vertx.setPeriodic(PROBE_INTERVAL_MS, _ -> probe()));
+        context.runOnContext(_ -> {
+            timerIds.add(vertx.setPeriodic(0, REPLENISH_INTERVAL_MS, _ -> {
+                pool.replenish();
+                if (!healthy) {
+                    probe();
+                }
+            }));
+            timerIds.add(vertx.setPeriodic(PROBE_INTERVAL_MS, _ -> probe()));
+        });
     }
 
     /** Registers this adapter under the name {@code http}. */
@@ -126,7 +136,7 @@ public final class HttpBankProvider implements BankProvider {
 
     @Override
     public boolean isReady() {
-        return healthy && pool.hasIdleConnection();
+        return healthy && pool.hasIdleConnection() && unwrittenRequestCount.get() < MAX_UNWRITTEN_REQUESTS;
     }
 
     @Override
@@ -176,6 +186,9 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void close() {
         healthy = false;
+        CompletableFuture.runAsync(
+                        () -> timerIds.forEach(vertx::cancelTimer), task -> context.runOnContext(_ -> task.run()))
+                .join();
         vertx.close().toCompletionStage().toCompletableFuture().join();
     }
 
@@ -263,7 +276,14 @@ public final class HttpBankProvider implements BankProvider {
         }
         HttpClientConnection connection = acquired.get();
         Promise<Reply> reply = Promise.promise();
+        unwrittenRequestCount.incrementAndGet();
         context.runOnContext(_ -> {
+            unwrittenRequestCount.decrementAndGet();
+            if (!mayWrite.getAsBoolean()) {
+                pool.release(connection);
+                reply.fail(new NotWrittenException("The send deadline has passed"));
+                return;
+            }
             pool.replenish();
             long timerId = vertx.setTimer(timeoutMs, _ -> {
                 reply.tryFail(new TimeoutException("No reply within timeoutMs=" + timeoutMs));
@@ -290,6 +310,8 @@ public final class HttpBankProvider implements BankProvider {
     /** Completes {@code reply}, and returns when both directions have ended and the connection can be reused. */
     private static Future<?> writeRequest(
             HttpClientRequest request, Callable<byte[]> encodeBody, BooleanSupplier mayWrite, Promise<Reply> reply) {
+        // Without a handler, Vert.x also logs the error that fails the response.
+        request.exceptionHandler(_ -> {});
         Buffer body;
         try {
             body = Buffer.buffer(encodeBody.call());
@@ -299,6 +321,7 @@ public final class HttpBankProvider implements BankProvider {
         if (!mayWrite.getAsBoolean()) {
             return Future.failedFuture(new NotWrittenException("The send deadline has passed"));
         }
+
         Future<Void> written = body.length() == 0 ? request.end() : request.end(body);
         return request.response()
                 .compose(response -> {

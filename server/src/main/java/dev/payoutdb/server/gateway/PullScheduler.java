@@ -18,6 +18,10 @@ final class PullScheduler {
     private static final double QUIET_PULL_SECONDS = 0.2;
 
     private static final long MAX_PERMIT_WAIT_MS = 250;
+    /** The pull rate may be this multiple of the rate at which payouts were recently sent. */
+    private static final double GROWTH_FACTOR = 2;
+    /** The pull rate that needs no such evidence, in full requests a second. */
+    private static final double INITIAL_REQUEST_RATE = 40;
 
     private final List<ShardPuller> pullers;
     private final BankProvider provider;
@@ -34,10 +38,15 @@ final class PullScheduler {
         this.credit = new TokenBucket(nowMs);
     }
 
-    /** Sends the pulls that are due and affordable, in round-robin order. */
-    void sendPulls(long nowMs, int queuedPayoutCount) {
+    /**
+     * Sends the pulls that are due and affordable, in round-robin order. The provider's limit is only an upper bound on
+     * the capacity: a gateway that is short of CPU would otherwise pull batches that all expire in its queue.
+     */
+    void sendPulls(long nowMs, int queuedPayoutCount, double sentPayoutsPerSecond) {
         int requestSize = provider.getLimits().maxPayoutsPerRequest();
-        double requestRate = limiter.getRequestsPerSecond();
+        double requestRate = Math.min(
+                limiter.getRequestsPerSecond(),
+                Math.max(INITIAL_REQUEST_RATE, GROWTH_FACTOR * sentPayoutsPerSecond / requestSize));
         double payoutRate = requestRate * requestSize;
         credit.refill(nowMs, payoutRate, Math.max(requestSize, payoutRate * BURST_SECONDS));
         double queueLimit =

@@ -1,8 +1,5 @@
 package dev.payoutdb.server.gateway;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 /**
  * Grants permits for provider requests. It keeps to the provider's stated rate, and goes below it after a 429, because
  * the provider's limit may be unstated or shared with other gateways.
@@ -24,7 +21,7 @@ final class RequestLimiter {
 
     private final BankProvider provider;
     private final TokenBucket permits;
-    private final Deque<Long> recentRequestTimesMs = new ArrayDeque<>();
+    private final RateMeter requests = new RateMeter(RATE_WINDOW_MS);
     private double rate = MAX_RATE;
     private long nowMs;
     private long pausedUntilMs;
@@ -46,9 +43,6 @@ final class RequestLimiter {
         rate += (rate * RELATIVE_INCREASE_PER_SECOND + ABSOLUTE_INCREASE_PER_SECOND) * elapsedSeconds;
         rate = Math.min(rate, statedRate == 0 ? MAX_RATE : statedRate);
         permits.refill(nowMs, rate, 1 + rate * BURST_SECONDS);
-        while (!recentRequestTimesMs.isEmpty() && nowMs - recentRequestTimesMs.getFirst() > RATE_WINDOW_MS) {
-            recentRequestTimesMs.removeFirst();
-        }
     }
 
     double getRequestsPerSecond() {
@@ -65,15 +59,15 @@ final class RequestLimiter {
 
     void takePermit() {
         permits.take(1);
-        recentRequestTimesMs.addLast(nowMs);
+        requests.add(nowMs, 1);
     }
 
     void recordThrottle(long retryAfterMs) {
         pause(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
         if (nowMs >= nextDecreaseAtMs) {
             nextDecreaseAtMs = nowMs + DECREASE_INTERVAL_MS;
-            double recentRate = recentRequestTimesMs.size() * 1000.0 / RATE_WINDOW_MS;
-            rate = Math.max(MIN_RATE, Math.min(rate, recentRate) * DECREASE_FACTOR);
+
+            rate = Math.max(MIN_RATE, Math.min(rate, requests.getRatePerSecond(nowMs)) * DECREASE_FACTOR);
         }
     }
 

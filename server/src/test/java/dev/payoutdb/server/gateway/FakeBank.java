@@ -30,6 +30,10 @@ final class FakeBank implements BankProvider {
     long latencyMs = 40;
     int logPageSize = 100;
     int logReadCount;
+    /** How long the adapter is unready after each submission, as when it is short of CPU. */
+    long submitCostMs;
+
+    private long busyUntilMs = Long.MIN_VALUE;
 
     private final ManualLoop loop;
 
@@ -54,7 +58,7 @@ final class FakeBank implements BankProvider {
 
     @Override
     public boolean isReady() {
-        return ready;
+        return ready && loop.monotonicMillis() >= busyUntilMs;
     }
 
     @Override
@@ -62,6 +66,7 @@ final class FakeBank implements BankProvider {
         assertThat(bodies.size()).isBetween(1, limits.maxPayoutsPerRequest());
         assertThat(loop.nanoTime()).isLessThan(deadlineNanos);
         requestSizes.add(bodies.size());
+        busyUntilMs = loop.monotonicMillis() + submitCostMs;
         SubmitResult result = switch (nextBehavior.get()) {
             case ANSWER ->
                 new SubmitResult.Answered(

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +74,17 @@ class GatewayLoadTest {
             assertThat(primary.abandonedCount).isZero();
             assertThat(primary.createdCount - primary.pendingKeys.size()).isGreaterThan(seconds * capacity / 40 / 2);
         });
+    }
+
+    @Test
+    void pullsNoFasterThanASlowAdapterSends() {
+        createCluster(40, action -> fixture.loop.schedule(70, action));
+        fixture.bank.submitCostMs = 50;
+        primaries.forEach(primary -> primary.createPayouts(10_000));
+        fixture.loop.advance(10_000);
+        assertThat(fixture.bank.receipts).hasSizeGreaterThan(150_000);
+        assertThat(primaries)
+                .allSatisfy(primary -> assertThat(primary.abandonedCount).isZero());
     }
 
     @ParameterizedTest(name = "seed={0}")
