@@ -52,8 +52,8 @@ final class FreshnessProver {
     private long lastReadAtMs;
     private boolean demandScheduled;
     private OptionalLong unansweredSinceMs = OptionalLong.empty();
-    /** The calls of confirmEpoch that have not completed. Replaced on a role change, after which some never do. */
-    private int[] unconfirmedCount = {0};
+    /** Followers' probes since the last confirmation. It is not a count of open calls, because some never complete. */
+    private int unconfirmedProbeCount;
 
     FreshnessProver(
             Environment environment,
@@ -152,14 +152,10 @@ final class FreshnessProver {
     }
 
     private void confirmEpoch(Runnable onConfirmed) {
-        int[] count = unconfirmedCount;
-        if (count[0] >= MAX_UNCONFIRMED_COUNT) {
-            return;
-        }
-        count[0]++;
+
         long startNanos = loop.nanoTime();
         host.confirmEpoch(() -> {
-            count[0]--;
+            unconfirmedProbeCount = 0;
             unansweredSinceMs = OptionalLong.empty();
             provenTime.advance(startNanos);
             onConfirmed.run();
@@ -168,9 +164,10 @@ final class FreshnessProver {
     }
 
     void answerProbe(String peer, Envelope probe) {
-        if (!host.isPrimary()) {
+        if (!host.isPrimary() || unconfirmedProbeCount >= MAX_UNCONFIRMED_COUNT) {
             return;
         }
+        unconfirmedProbeCount++;
         confirmEpoch(() -> {
             FreshnessReply reply = changes.createReply(probe.getFreshnessProbe());
             environment
@@ -228,7 +225,7 @@ final class FreshnessProver {
     }
 
     void onRoleChanged() {
-        unconfirmedCount = new int[] {0};
+        unconfirmedProbeCount = 0;
         requestProbe(loop.nanoTime());
     }
 

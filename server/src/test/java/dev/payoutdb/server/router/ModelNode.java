@@ -35,6 +35,7 @@ final class ModelNode implements StateView, ReadHost {
     final String name;
     final ReadService reads;
     boolean stalled;
+    boolean dropsConfirmations;
     boolean readable = true;
     boolean claimsComplete = true;
     long lookupCostNanos;
@@ -94,7 +95,11 @@ final class ModelNode implements StateView, ReadHost {
         if (size > shard.log.size() || (size > 0 && shard.log.get(size - 1).epoch() != appliedEpochs.getLast())) {
             reload();
         }
-        while (appliedEpochs.size() < shard.log.size()) {
+        applyLogThrough(shard.log.size());
+    }
+
+    void applyLogThrough(int position) {
+        while (appliedEpochs.size() < position) {
             ModelShard.Entry entry = shard.log.get(appliedEpochs.size());
             appliedEpochs.add(entry.epoch());
             if (entry.claim() != null) {
@@ -196,7 +201,7 @@ final class ModelNode implements StateView, ReadHost {
 
     @Override
     public void confirmEpoch(Runnable onConfirmed) {
-        long epoch = knownEpoch;
+        long epoch = dropsConfirmations ? 0 : knownEpoch;
         environment.loop().schedule(WITNESS_ROUND_TRIP_MS, () -> {
             if (epoch == shard.epoch) {
                 onConfirmed.run();

@@ -163,6 +163,50 @@ class ReadRoutingTest {
     }
 
     @Test
+    void proofsResumeAfterThePrimaryHasDroppedManyConfirmations() {
+        cluster.pay(KEY, ACCOUNT);
+        cluster.getNode(0, 0).dropsConfirmations = true;
+        runtime.runFor(600_000);
+        assertThat(getError(cluster.readAccount(ACCOUNT, withBudget(0)).result())
+                        .retryAfterMs())
+                .isPositive();
+        cluster.getNode(0, 0).dropsConfirmations = false;
+        runtime.runFor(3_000);
+        assertThat(cluster.readAccount(ACCOUNT, withBudget(0)).servedBy()).isIn(NEAR_REPLICAS);
+    }
+
+    @Test
+    void rowThatChangedTwiceStaysChangedWhenOnlyTheFirstChangeIsApplied() {
+        cluster.setStalled(true);
+        cluster.pay(KEY, ACCOUNT);
+        runtime.runFor(2_000);
+        cluster.shards.get(0).markPaid(KEY);
+        runtime.runFor(2_000);
+        cluster.shards.get(0).nodes.forEach(node -> node.applyLogThrough(2));
+        assertThat(getValue(cluster.readPayout(KEY, withBudget(0)).result()).getState())
+                .isEqualTo(PayoutState.PAID);
+    }
+
+    @Test
+    void pageThatDoesNotContinueAReloadedStateIsIgnored() {
+        cluster.pay(KEY, ACCOUNT);
+        cluster.setStalled(true);
+        ModelNode replica = cluster.getNode(0, 2);
+        runtime.pausedProcesses.addAll(List.of("node-0-1", "node-0-3", "node-0-4"));
+        runtime.runFor(3_000);
+        runtime.dropFilter = message -> {
+            if (message.envelope().hasFreshnessReply()
+                    && message.target().equals(replica.name)
+                    && replica.getApplied().getPosition() > 1) {
+                replica.reload();
+                replica.applyLogThrough(1);
+            }
+            return false;
+        };
+        assertThat(cluster.readAccount(ACCOUNT, withBudget(0)).servedBy()).isEqualTo(PRIMARY);
+    }
+
+    @Test
     void reloadedReplicaHasUnknownFreshness() {
         cluster.setStalled(true);
         cluster.getNode(0, 2).reload();
