@@ -86,7 +86,7 @@ class ClusterCommandsIT {
             await().atMost(TIMEOUT)
                     .until(() -> Files.exists(directory.resolve(ClusterFile.FILE_NAME))
                             && readProcesses().stream()
-                                    .filter(process -> process.site() == null || process.shard() == null)
+                                    .filter(process -> process.shard() == null)
                                     .allMatch(ClusterProcess::isRunning));
             children = command.children().toList();
         } finally {

@@ -17,6 +17,12 @@ public final class ClusterOptions {
     /** Disables the optimizing compiler, which costs a short run more CPU time than it saves. */
     public static final String QUICK_START_JVM_OPTION = "-XX:TieredStopAtLevel=1";
 
+    /** The failure timeout of {@link #applyShortRunSettings} on a small machine. */
+    public static final long SMALL_MACHINE_FAILURE_TIMEOUT_MS = 5_000;
+
+    private static final long SMALL_MACHINE_CANDIDATE_BACKOFF_MS = 3_000;
+    private static final int SMALL_MACHINE_MAX_PROCESSORS = 4;
+
     final Path directory;
     final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     final Map<String, String> providerSettings = new LinkedHashMap<>();
@@ -56,6 +62,28 @@ public final class ClusterOptions {
 
     public ClusterOptions(Path directory) {
         this.directory = directory;
+    }
+
+    /** Returns whether this machine has so few processors that the JVMs of a cluster starve each other as they warm up. */
+    public static boolean isSmallMachine() {
+        return Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_MAX_PROCESSORS;
+    }
+
+    /**
+     * Suits a demo or a test, but no benchmark. Processes start faster, and on a small machine a starved primary is not
+     * taken for dead. See journal/local-cluster.md.
+     */
+    @CanIgnoreReturnValue
+    public ClusterOptions applyShortRunSettings() {
+        if (isSmallMachine()) {
+            putSetting(Setting.FAILURE_TIMEOUT_MS, SMALL_MACHINE_FAILURE_TIMEOUT_MS);
+            putSetting(Setting.CANDIDATE_BACKOFF_MS, SMALL_MACHINE_CANDIDATE_BACKOFF_MS);
+        }
+        return putJvmOptions("*", QUICK_START_JVM_OPTION);
+    }
+
+    long getSetting(Setting setting) {
+        return settings.getOrDefault(setting, setting.getDefaultValue());
     }
 
     /** Default 2. Fixed when the cluster is created. */

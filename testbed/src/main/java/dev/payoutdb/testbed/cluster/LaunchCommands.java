@@ -26,9 +26,6 @@ final class LaunchCommands {
     private static final List<String> WATCHDOG_JVM_OPTIONS =
             List.of("-Xmx64m", "-XX:+UseSerialGC", ClusterOptions.QUICK_START_JVM_OPTION);
 
-    /** With so few processors, the optimizing compilers of all the JVMs would starve the processes themselves. */
-    private static final int MAX_PROCESSORS_WITHOUT_C2 = 4;
-
     private final ClusterDirectory directory;
     private final ClusterSpec spec;
 
@@ -44,7 +41,7 @@ final class LaunchCommands {
             command.addAll(List.of("taskset", "--cpu-list", cpuLists.getLast()));
         }
         List<String> jvmOptions = new ArrayList<>(getJvmOptions(process));
-        if (Runtime.getRuntime().availableProcessors() <= MAX_PROCESSORS_WITHOUT_C2) {
+        if (ClusterOptions.isSmallMachine()) {
             jvmOptions.add(ClusterOptions.QUICK_START_JVM_OPTION);
         }
         for (String options : getMatchingValues(spec.jvmOptions(), process.name())) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.demo;
 
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.Verdict;
@@ -29,9 +30,14 @@ public final class Demo {
                 "Starting a cluster of %d shards in three sites, in %s".formatted(Scenes.SHARD_COUNT, directory));
         ClusterOptions options = new ClusterOptions(directory)
                 .setShardCount(Scenes.SHARD_COUNT)
-                .putJvmOptions("*", ClusterOptions.QUICK_START_JVM_OPTION)
+                .applyShortRunSettings()
                 .setTemporary(temporary)
                 .setProgressListener(line -> output.printStep("%s.", line));
+        if (ClusterOptions.isSmallMachine()) {
+            output.printStep(
+                    "This machine has few processors, so the failure timeout is %,d ms instead of %,d ms.",
+                    ClusterOptions.SMALL_MACHINE_FAILURE_TIMEOUT_MS, Setting.FAILURE_TIMEOUT_MS.getDefaultValue());
+        }
         try (LocalCluster cluster = LocalCluster.up(options);
                 Scenario scenario = new Scenario(cluster, SEED)) {
             Load load = scenario.startLoad(PAYOUTS_PER_SECOND, READS_PER_SECOND);

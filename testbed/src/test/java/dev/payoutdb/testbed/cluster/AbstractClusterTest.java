@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.cluster;
 import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterApi.Reply;
 import dev.payoutdb.testbed.history.Tally;
 import dev.payoutdb.testbed.history.Verdict;
@@ -10,6 +11,7 @@ import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -38,7 +40,7 @@ abstract class AbstractClusterTest {
     }
 
     ClusterOptions createOptions() {
-        return new ClusterOptions(directory).setShardCount(1).putJvmOptions("*", ClusterOptions.QUICK_START_JVM_OPTION);
+        return new ClusterOptions(directory).setShardCount(1).applyShortRunSettings();
     }
 
     void startCluster(ClusterOptions options) throws IOException {
@@ -48,6 +50,13 @@ abstract class AbstractClusterTest {
 
     Load startLoad() {
         return scenario.startLoad(100, 100);
+    }
+
+    /** Sleeps until the standby and every replica would have stood for promotion, had they suspected the primary. */
+    void waitOutFailureDetection() {
+        ClusterOptions options = createOptions();
+        Polling.sleep(Duration.ofMillis(2 * options.getSetting(Setting.FAILURE_TIMEOUT_MS)
+                + 4 * options.getSetting(Setting.CANDIDATE_BACKOFF_MS)));
     }
 
     long getEpoch() {

@@ -96,7 +96,7 @@ class FailoverIT extends AbstractClusterTest {
         scenario.awaitPaidOnce(lostPayroll);
         cluster.destroy(Death.SILENT, EAST);
         cluster.resumeReplication(ReplicationScope.ALL);
-        Polling.sleep(Duration.ofSeconds(5));
+        waitOutFailureDetection();
         assertThat(scenario.getShard(0).state()).isEqualTo("unavailable");
 
         postAsOperator(

@@ -3,9 +3,9 @@ package dev.payoutdb.testbed.cluster;
 import static dev.payoutdb.testbed.cluster.LocalCluster.EAST;
 import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.Metric;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
@@ -15,10 +15,6 @@ import org.junit.jupiter.api.Test;
 
 /** Faults that must neither fail a shard over nor stop its payouts. */
 class FalseFailoverIT extends AbstractClusterTest {
-    /** Long enough for the standby and every replica to stand for promotion, if they suspected the primary. */
-    private static final Duration OBSERVATION = Duration.ofMillis(
-            2 * Setting.FAILURE_TIMEOUT_MS.getDefaultValue() + 4 * Setting.CANDIDATE_BACKOFF_MS.getDefaultValue());
-
     @Test
     void keepsPrimaryWhileStandbyIsStalledOrRegionsAreCut() throws IOException {
         startCluster(createOptions());
@@ -45,6 +41,7 @@ class FalseFailoverIT extends AbstractClusterTest {
 
     @Test
     void keepsPrimaryThroughPausesUnderOneSecond() throws IOException {
+        assumeFalse(ClusterOptions.isSmallMachine(), "needs the default failure timeout, and processors to spare");
         startCluster(createOptions());
         long epoch = getEpoch();
         Load load = startLoad();
@@ -77,7 +74,7 @@ class FalseFailoverIT extends AbstractClusterTest {
     }
 
     private void assertKeepsPaying(long epoch) {
-        Polling.sleep(OBSERVATION);
+        waitOutFailureDetection();
         payNewPayroll();
         assertThat(getEpoch()).isEqualTo(epoch);
         assertThat(scenario.getPrimary(0)).isEqualTo(FIRST_PRIMARY);

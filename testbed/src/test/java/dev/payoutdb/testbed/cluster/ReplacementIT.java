@@ -30,7 +30,7 @@ class ReplacementIT extends AbstractClusterTest {
         scenario.awaitReplication(0);
         assertThat(cluster.getClusterFile().getProcess(FIRST_STANDBY).logFile())
                 .content()
-                .containsIgnoringCase("snapshot");
+                .contains("Loading a snapshot");
 
         // The checker then reads everything from the reloaded copy.
         scenario.awaitRole(0, FIRST_STANDBY, "standby");
