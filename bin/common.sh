@@ -74,9 +74,9 @@ build_runtime() (
     rm -rf "$root_directory/cli/target/lib" "$runtime.tmp"
     run_maven --quiet --projects cli --also-make -Dmaven.test.skip=true package >&2 9>&- || fail "The build failed."
     delete_unused_runtimes
-    cp -R "$root_directory/cli/target/lib" "$runtime.tmp" &&
-      cp -R "$root_directory/server/src/main/resources/jvm" "$runtime.tmp/jvm" &&
-      mv "$runtime.tmp" "$runtime" || fail "Cannot create $runtime."
+    cp -R "$root_directory/cli/target/lib" "$runtime.tmp" || exit 1
+    cp -R "$root_directory/server/src/main/resources/jvm" "$runtime.tmp/jvm" || exit 1
+    mv "$runtime.tmp" "$runtime" || exit 1
   fi
   echo "$runtime"
 )

@@ -51,6 +51,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         root.addAppender(appender);
         // Libraries stay at WARN, because their debug output can contain request bodies and credentials.
         root.setLevel(Level.WARN);
+        // These log stack traces at each ordinary reconnection. The coordinator logs the state of its quorum itself.
+        context.getLogger("org.apache.zookeeper.server.quorum.QuorumCnxManager").setLevel(Level.ERROR);
+        context.getLogger("org.apache.zookeeper.ClientCnxn").setLevel(Level.ERROR);
         context.getLogger("dev.payoutdb").setLevel(Level.toLevel(System.getenv("PAYOUTDB_LOG_LEVEL"), defaultLevel));
     }
 

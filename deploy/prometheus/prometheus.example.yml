@@ -1,0 +1,18 @@
+# Scrapes the processes of deploy/topology.example.json. List the monitoring_address of every process.
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: payoutdb
+    scrape_interval: 10s
+    scheme: https
+    tls_config:
+      # A copy of secrets/clients/https-ca.pem.
+      ca_file: payoutdb-https-ca.pem
+    static_configs:
+      - targets:
+          - coordinator-east.payoutdb.example:9100
+          - witness-a-east.payoutdb.example:9100
+          - gateway-east.payoutdb.example:9100
+          - router-east.payoutdb.example:9100
+          - node-0-0.payoutdb.example:9100
