@@ -198,13 +198,14 @@ final class BatchSender {
                 }
             }
             payoutCount += batch.getPayoutCount();
-            store.putReceipts(batch, batchReceipts);
+            List<Receipt> summaries = ReceiptStore.stripBodies(batchReceipts);
+            store.putReceipts(batch, batchReceipts, summaries);
             getTable(batch).completeWrite(batch.pull().getSequence());
             pullers.get(batch.pull().shard())
                     .sendReport(PullStatus.newBuilder()
                             .setPull(batch.pull().id())
                             .setState(PullStatus.State.WRITTEN)
-                            .addAllReceipts(ReceiptStore.stripBodies(batchReceipts))
+                            .addAllReceipts(summaries)
                             .build());
         }
         countPayouts("receipt", payoutCount - missingCount);

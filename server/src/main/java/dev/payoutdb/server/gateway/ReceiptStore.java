@@ -31,7 +31,8 @@ import java.util.function.Consumer;
  *
  * <pre>
  * 'R' shard position epoch incarnation sequence -> ReceiptPage with the receipts of one batch
- * 'P' shard incarnation sequence                -> the key of that row
+ * 'S' shard position epoch incarnation sequence -> the same without bodies, so that no read has to encode
+ * 'P' shard incarnation sequence                -> the key of the 'S' row
  * 'F' incarnation                               -> FinalPullList
  * </pre>
  *
@@ -39,6 +40,7 @@ import java.util.function.Consumer;
  */
 final class ReceiptStore {
     private static final byte RECEIPTS = 'R';
+    private static final byte SUMMARIES = 'S';
     private static final byte PULL_INDEX = 'P';
     private static final byte FINAL_LIST = 'F';
     private static final int SHARD_PREFIX_BYTES = 1 + Integer.BYTES;
@@ -70,17 +72,20 @@ final class ReceiptStore {
         return receipt.toBuilder().clearBody().build();
     }
 
-    /** Records that the batch's request has ended. */
-    void putReceipts(Batch batch, List<Receipt> receipts) {
+    /** Records that the batch's request has ended. {@code summaries} are the receipts without their bodies. */
+    void putReceipts(Batch batch, List<Receipt> receipts, List<Receipt> summaries) {
         if (closed) {
             return;
         }
         IssuedPull pull = batch.pull();
         long incarnation = pull.id().getGatewayIncarnation();
         byte[] key = createKey(RECEIPTS, pull.shard(), batch.position(), pull.epoch(), incarnation, pull.getSequence());
-        byte[] value = ReceiptPage.newBuilder().addAllReceipts(receipts).build().toByteArray();
+        byte[] summaryKey = createSummaryKey(key);
         byte[] indexKey = createKey(PULL_INDEX, pull.shard(), incarnation, pull.getSequence());
-        rows.write(List.of(new Mutation(key, value), new Mutation(indexKey, key)));
+        rows.write(List.of(
+                new Mutation(key, encodeReceipts(receipts)),
+                new Mutation(summaryKey, encodeReceipts(summaries)),
+                new Mutation(indexKey, summaryKey)));
 
         long retention = environment.getSetting(Setting.RECEIPT_RETENTION_POSITIONS);
         long endPosition = batch.position() - retention;
@@ -95,7 +100,7 @@ final class ReceiptStore {
     Optional<List<Receipt>> findReceipts(int shard, PullId pull) {
         byte[] key = rows.get(createKey(PULL_INDEX, shard, pull.getGatewayIncarnation(), pull.getSequence()));
         byte[] value = key == null ? null : rows.get(key);
-        return Optional.ofNullable(value).map(page -> stripBodies(parseReceipts(page)));
+        return Optional.ofNullable(value).map(ReceiptStore::parseReceipts);
     }
 
     /** Reads a page of a {@code stored_after_position} range on another thread, so that shards read in parallel. */
@@ -126,11 +131,12 @@ final class ReceiptStore {
     }
 
     private void fillPage(int shard, ReceiptRead read, long pageBytes, ReceiptPage.Builder page) {
+        byte kind = read.getIncludeBodies() ? RECEIPTS : SUMMARIES;
         // The cursor omits the shard prefix, so that no cursor can reach another shard's rows.
         byte[] startKey = read.getCursor().isEmpty()
-                ? createKey(RECEIPTS, shard, read.getStoredAfterPosition() + 1)
-                : Bytes.concat(createKey(RECEIPTS, shard), read.getCursor().toByteArray());
-        byte[] endKey = createKey(RECEIPTS, shard + 1);
+                ? createKey(kind, shard, read.getStoredAfterPosition() + 1)
+                : Bytes.concat(createKey(kind, shard), read.getCursor().toByteArray());
+        byte[] endKey = createKey(kind, shard + 1);
         long byteCount = 0;
         while (true) {
             List<Row> scannedRows = rows.scan(startKey, endKey, SCAN_ROW_COUNT);
@@ -139,10 +145,11 @@ final class ReceiptStore {
                     page.setNextCursor(ByteString.copyFrom(row.key()).substring(SHARD_PREFIX_BYTES));
                     return;
                 }
-                List<Receipt> receipts = parseReceipts(row.value());
-                for (Receipt receipt : read.getIncludeBodies() ? receipts : stripBodies(receipts)) {
-                    byteCount += receipt.getSerializedSize();
-                    page.addReceipts(receipt);
+                byteCount += row.value().length;
+                if (read.getAcceptEncodedPages()) {
+                    page.addEncodedPages(UnsafeByteOperations.unsafeWrap(row.value()));
+                } else {
+                    page.addAllReceipts(parseReceipts(row.value()));
                 }
             }
             if (scannedRows.size() < SCAN_ROW_COUNT) {
@@ -164,6 +171,7 @@ final class ReceiptStore {
             for (Row row : expiredRows) {
                 ByteBuffer pullId = ByteBuffer.wrap(row.key()).position(PULL_ID_OFFSET);
                 deletions.add(new Mutation(row.key(), null));
+                deletions.add(new Mutation(createSummaryKey(row.key()), null));
                 deletions.add(new Mutation(createKey(PULL_INDEX, shard, pullId.getLong(), pullId.getLong()), null));
             }
             rows.write(deletions);
@@ -197,6 +205,16 @@ final class ReceiptStore {
             key.putLong(part);
         }
         return key.array();
+    }
+
+    private static byte[] encodeReceipts(List<Receipt> receipts) {
+        return ReceiptPage.newBuilder().addAllReceipts(receipts).build().toByteArray();
+    }
+
+    private static byte[] createSummaryKey(byte[] receiptsKey) {
+        byte[] key = receiptsKey.clone();
+        key[0] = SUMMARIES;
+        return key;
     }
 
     private static byte[] createFinalListKey(long incarnation) {

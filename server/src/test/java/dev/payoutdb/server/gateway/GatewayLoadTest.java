@@ -97,8 +97,8 @@ class GatewayLoadTest {
                 fixture.loop.schedule(random.nextInt(random.nextInt(10) == 0 ? 1_500 : 30), action);
             }
         });
-        fixture.bank.nextBehavior =
-                () -> random.nextInt(4) == 0 ? Behavior.values()[random.nextInt(4)] : Behavior.ANSWER;
+        List<Behavior> behaviors = List.of(Behavior.values());
+        fixture.bank.nextBehavior = () -> random.nextInt(4) == 0 ? behaviors.get(random.nextInt(4)) : Behavior.ANSWER;
         int loadStepCount = 4_000;
         for (int step = 0; step < 2 * loadStepCount; step++) {
             ModelPrimary primary = primaries.get(random.nextInt(primaries.size()));

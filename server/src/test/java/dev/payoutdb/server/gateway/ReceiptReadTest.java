@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.Receipt;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiptReadTest {
     private static final int SHARD_COUNT = 8;
@@ -60,6 +63,9 @@ class ReceiptReadTest {
         void receivePage(ReceiptPage page) {
             pageCount++;
             receipts.addAll(page.getReceiptsList());
+            page.getEncodedPagesList()
+                    .forEach(bytes -> receipts.addAll(
+                            Protos.parse(ReceiptPage.parser(), bytes).getReceiptsList()));
             failed = page.getFailed();
             if (page.getNextCursor().isEmpty()) {
                 complete = !failed;
@@ -89,13 +95,15 @@ class ReceiptReadTest {
         };
     }
 
-    @Test
-    void pagesTheStoredReceiptsAfterAPosition() {
+    @ParameterizedTest(name = "encoded={0}")
+    @ValueSource(booleans = {false, true})
+    void pagesTheStoredReceiptsAfterAPosition(boolean encoded) {
         sendBatches(1, 1, 60, 1);
         PagedRead read = new PagedRead(
                 0,
                 ReceiptRead.newBuilder()
                         .setStoredAfterPosition(10)
+                        .setAcceptEncodedPages(encoded)
                         .setIncludeBodies(true)
                         .build());
         read.awaitKeys();
@@ -115,7 +123,7 @@ class ReceiptReadTest {
     void deletesReceiptsBeyondTheRetention() {
         sendBatches(1, 100, 50, 100);
         assertThat(readStore(0, 0)).hasSize(11).startsWith("e1-p4000").endsWith("e1-p5000");
-        assertThat(fixture.rows.getRowCount()).isEqualTo(22);
+        assertThat(fixture.rows.getRowCount()).isEqualTo(3 * 11);
     }
 
     @Test

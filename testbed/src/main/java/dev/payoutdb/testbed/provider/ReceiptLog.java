@@ -228,7 +228,8 @@ final class ReceiptLog implements AutoCloseable {
         long receivedAtMs = buffer.getLong();
         boolean declined = buffer.get() != 0;
         int bodyBytes = payloadBytes - FIXED_PAYLOAD_BYTES;
-        PayoutRequest payout = PayoutRequest.parser().parseFrom(buffer.array(), buffer.position(), bodyBytes);
+        PayoutRequest payout =
+                PayoutRequest.parser().parseFrom(buffer.array(), buffer.arrayOffset() + buffer.position(), bodyBytes);
         buffer.position(buffer.position() + bodyBytes);
         return new LoggedReceipt(receiptIndex, receivedAtMs, declined, payout);
     }
