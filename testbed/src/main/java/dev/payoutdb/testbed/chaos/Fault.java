@@ -97,8 +97,8 @@ public enum Fault {
             case CHAINED_FAILOVER ->
                 failShards(injection, injection.pickShards(), shards -> {
                     killOrDestroy(injection, Injection.getPrimaries(shards));
-                    // The standby stands after about 1.5 s, and has signed off about 1 s later.
-                    injection.sleepBetween(1400, 2600);
+                    // The standby stands after about 1.5 s, and has signed off about 0.7 s later.
+                    injection.sleepBetween(1400, 2200);
                     killOrDestroy(injection, Injection.getStandbys(shards));
                     injection.sleepBetween(1500, 2500);
                 });

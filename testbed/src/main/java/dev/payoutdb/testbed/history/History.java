@@ -85,8 +85,6 @@ public final class History {
         return payouts.getAcknowledgedMicros(index) != PayoutTable.NEVER;
     }
 
-    
-
     public boolean isAcknowledgedBefore(int index, long timeMicros) {
         return payouts.getAcknowledgedMicros(index) < timeMicros;
     }

@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.load;
 
+import dev.payoutdb.testbed.history.ApiModel.Payout;
 import dev.payoutdb.testbed.history.ApiModel.Request;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.KeySpace;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 final class LoadDriver {
     private static final long MIN_TIMER_MICROS = 100;
     private static final long MAX_TIMER_MICROS = 100_000;
-    private static final int MAX_ARRIVALS_PER_TURN = 200;
+    private static final int MAX_ARRIVALS_PER_TURN = 2000;
     private static final int MAX_IN_FLIGHT_PER_KIND = 10_000;
     private static final AtomicLong NEXT_SESSION_ID = new AtomicLong(System.currentTimeMillis() << 20);
 
@@ -190,7 +191,7 @@ final class LoadDriver {
                 history.recordViolation(
                         Promise.P1,
                         "an acknowledged key was accepted with other content",
-                        request + " gave " + reply.body());
+                        request + " gave " + reply.parseBody(Payout.class));
             } else if ("idempotency_conflict".equals(reply.parseProblem().code())) {
                 statistics.addCount(Metric.CONFLICTS, 1);
             } else {

@@ -8,9 +8,6 @@ import dev.payoutdb.testbed.history.ClusterEndpoints;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.KeySpace;
 import dev.payoutdb.testbed.history.Observation;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +36,6 @@ public final class LoadGenerator implements AutoCloseable {
     private final ClusterEndpoints endpoints;
     private final History history;
     private final ClusterObserver observer;
-    private final Vertx vertx;
     private final List<Worker> workers = new ArrayList<>();
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("load-sampler-", 0).factory());
@@ -75,18 +71,9 @@ public final class LoadGenerator implements AutoCloseable {
         this.observer = new ClusterObserver(endpoints, history);
         this.random = new SplittableRandom(
                 Objects.hash(history.getKeySpace().seed(), history.getKeySpace().idOffset(), history.getPayoutCount()));
-        this.vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(options.threadCount())
-                .setPreferNativeTransport(true)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
-        vertx.exceptionHandler(failure::completeExceptionally);
         for (int index = 0; index < options.threadCount(); index++) {
-            Worker worker = new Worker(vertx, endpoints, options.connectionCount() / options.threadCount());
-            vertx.deployVerticle(worker).await();
-            workers.add(worker);
+            workers.add(new Worker(
+                    endpoints, options.connectionCount() / options.threadCount(), failure::completeExceptionally));
         }
         var _ = scheduler.scheduleWithFixedDelay(this::pollCluster, 0, 250, TimeUnit.MILLISECONDS);
     }
@@ -149,7 +136,7 @@ public final class LoadGenerator implements AutoCloseable {
     @Override
     public void close() {
         scheduler.shutdownNow();
-        vertx.close().await();
+        workers.forEach(Worker::close);
     }
 
     ClusterObserver getObserver() {

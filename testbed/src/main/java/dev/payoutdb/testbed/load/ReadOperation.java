@@ -15,7 +15,6 @@ import dev.payoutdb.testbed.history.Observation;
 import dev.payoutdb.testbed.history.Observation.Exchange;
 import dev.payoutdb.testbed.history.Observation.Kind;
 import dev.payoutdb.testbed.load.LoadProfile.ReadKind;
-import dev.payoutdb.testbed.load.RouterClient.Reply;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,10 +96,10 @@ final class ReadOperation {
                 sentMicros,
                 history.getTimeMicros(),
                 query.budgetMs(),
-                session.isRecorded() ? reply.servedBy().intern() : reply.servedBy());
+                session.isRecorded() ? reply.getServedBy().intern() : reply.getServedBy());
         session.acceptReply(reply);
         Problem problem =
-                reply.isSuccess() || reply.status() == 404 ? recordAnswer(reply, exchange) : reply.parseProblem();
+                reply.isSuccess() || reply.getStatus() == 404 ? recordAnswer(reply, exchange) : reply.parseProblem();
         if (problem == null) {
             countAnswer(exchange);
         } else if (traffic.recordProblem(problem, formatUri())
@@ -110,7 +109,7 @@ final class ReadOperation {
             sendAttempt();
             return;
         } else {
-            traffic.statistics().addCount(reply.status() == 0 ? Metric.READS_FAILED : Metric.READS_REFUSED, 1);
+            traffic.statistics().addCount(reply.getStatus() == 0 ? Metric.READS_FAILED : Metric.READS_REFUSED, 1);
         }
         onFinished.run();
     }

@@ -40,10 +40,10 @@ final class Session {
         return token;
     }
 
-    void acceptReply(RouterClient.Reply reply) {
+    void acceptReply(Reply reply) {
         requestCount++;
-        if (id != Observation.NO_SESSION && reply.token() != null) {
-            token = reply.token();
+        if (id != Observation.NO_SESSION && reply.getToken() != null) {
+            token = reply.getToken();
         }
     }
 

@@ -12,7 +12,6 @@ import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.Observation;
 import dev.payoutdb.testbed.history.Observation.Exchange;
 import dev.payoutdb.testbed.history.Observation.Kind;
-import dev.payoutdb.testbed.load.RouterClient.Reply;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

@@ -46,10 +46,25 @@ final class FakeCluster implements ClusterView {
     @Override
     public List<Ledger> listLedgers() {
         List<Payout> counted = ledgerTotals.apply(ledgerEntries);
-        return List.of(new Ledger(LEDGER_ID, 0, 1, 2, replayPosition, endPosition, "automatic_failover", true, true,
-                formatTime(promotedMicros), null, formatTime(signedOffMicros),
-                counted.stream().collect(Collectors.groupingBy(entry -> entry.gap().status(), Collectors.counting())),
-                createTotals(counted, true), null, contradictionCount, ApiModel.JSON.nullNode()));
+        return List.of(new Ledger(
+                LEDGER_ID,
+                0,
+                1,
+                2,
+                replayPosition,
+                endPosition,
+                "automatic_failover",
+                true,
+                true,
+                formatTime(promotedMicros),
+                null,
+                formatTime(signedOffMicros),
+                counted.stream()
+                        .collect(Collectors.groupingBy(entry -> entry.gap().status(), Collectors.counting())),
+                createTotals(counted, true),
+                null,
+                contradictionCount,
+                ApiModel.JSON.nullNode()));
     }
 
     @Override
@@ -70,7 +85,9 @@ final class FakeCluster implements ClusterView {
     @Override
     public Optional<Account> getAccount(String accountId) {
         List<Payout> counted = accountTotals.apply(findAccountPayouts(accountId));
-        return counted.isEmpty() ? Optional.empty() : Optional.of(new Account(accountId, 0, counted.size(), createTotals(counted, false)));
+        return counted.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Account(accountId, 0, counted.size(), createTotals(counted, false)));
     }
 
     @Override
@@ -85,16 +102,31 @@ final class FakeCluster implements ClusterView {
 
     @Override
     public List<Receipt> lookUpReceipts(List<String> keys) {
-        return receipts.stream().filter(receipt -> keys.contains(receipt.idempotencyKey())).toList();
+        return receipts.stream()
+                .filter(receipt -> keys.contains(receipt.idempotencyKey()))
+                .toList();
     }
 
     private List<Payout> findAccountPayouts(String accountId) {
-        return payouts.values().stream().filter(payout -> payout.accountId().equals(accountId)).toList().reversed();
+        return payouts.values().stream()
+                .filter(payout -> payout.accountId().equals(accountId))
+                .toList()
+                .reversed();
     }
 
     private static JsonNode createTotals(List<Payout> counted, boolean withStatus) {
         return ApiModel.JSON.valueToTree(counted.stream()
-                .map(payout -> Map.of("status", withStatus ? payout.gap().status() : "", "state", payout.state(), "currency", payout.currency(), "count", 1, "amount_minor", payout.amountMinor()))
+                .map(payout -> Map.of(
+                        "status",
+                        withStatus ? payout.gap().status() : "",
+                        "state",
+                        payout.state(),
+                        "currency",
+                        payout.currency(),
+                        "count",
+                        1,
+                        "amount_minor",
+                        payout.amountMinor()))
                 .toList());
     }
 }

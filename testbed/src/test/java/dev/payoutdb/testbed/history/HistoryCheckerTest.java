@@ -1,5 +1,7 @@
 package dev.payoutdb.testbed.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.payoutdb.testbed.history.ApiModel.Commit;
 import dev.payoutdb.testbed.history.ApiModel.Destination;
@@ -18,7 +20,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Each test plants one violation in a correct run, and expects the checker to name it.
@@ -67,7 +68,10 @@ class HistoryCheckerTest {
 
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.isSettled()).isTrue();
-        assertThat(verdict.counts()).containsEntry(Tally.PAID, 6L).containsEntry(Tally.RECOVERED, 2L).containsEntry(Tally.CHECKED_READS, 3L);
+        assertThat(verdict.counts())
+                .containsEntry(Tally.PAID, 6L)
+                .containsEntry(Tally.RECOVERED, 2L)
+                .containsEntry(Tally.CHECKED_READS, 3L);
     }
 
     @Test
@@ -147,7 +151,8 @@ class HistoryCheckerTest {
 
     @Test
     void findsUnmaskedAccountNumber() {
-        changeStoredPayout(ON_PRIMARY, "destination", history.getRequest(ON_PRIMARY).destination());
+        changeStoredPayout(
+                ON_PRIMARY, "destination", history.getRequest(ON_PRIMARY).destination());
         assertViolation(Promise.P1, "payout differs from its request");
     }
 
@@ -213,10 +218,12 @@ class HistoryCheckerTest {
         Receipt foreign = withField(cluster.receipts.getFirst(), "idempotency_key", "other-client");
         HistoryChecker checker = new HistoryChecker(cluster);
         cluster.receipts.add(foreign);
-        assertThat(checker.check(List.of(history), OPTIONS.withExclusive(false)).violations()).isEmpty();
+        assertThat(checker.check(List.of(history), OPTIONS.withExclusive(false)).violations())
+                .isEmpty();
 
         cluster.receipts.add(foreign);
-        assertThat(checker.check(List.of(history), OPTIONS.withExclusive(false)).isKept(Promise.P2)).isFalse();
+        assertThat(checker.check(List.of(history), OPTIONS.withExclusive(false)).isKept(Promise.P2))
+                .isFalse();
     }
 
     @Test
@@ -279,7 +286,8 @@ class HistoryCheckerTest {
 
     @Test
     void findsSessionThatMissesItsOwnWrite() {
-        history.recordObservation(new Observation(createExchange(1, 11, Observation.NO_BUDGET), Kind.WRITE, ON_PRIMARY, 1, "pending", true));
+        history.recordObservation(new Observation(
+                createExchange(1, 11, Observation.NO_BUDGET), Kind.WRITE, ON_PRIMARY, 1, "pending", true));
         observePayout(2, 12, Observation.NO_BUDGET, ON_PRIMARY, Observation.ABSENT, "");
         assertThat(check().violations()).isEmpty();
 
@@ -365,7 +373,8 @@ class HistoryCheckerTest {
         history.recordViolation(Promise.API, "rule", "evidence");
         history.write(directory.resolve("history.bin"));
 
-        Verdict verdict = new HistoryChecker(cluster).check(List.of(History.read(directory.resolve("history.bin"))), OPTIONS);
+        Verdict verdict =
+                new HistoryChecker(cluster).check(List.of(History.read(directory.resolve("history.bin"))), OPTIONS);
 
         assertThat(verdict.violations()).hasSize(3);
         assertThat(verdict).isEqualTo(check());
@@ -380,7 +389,10 @@ class HistoryCheckerTest {
         cluster.receipts.add(createReceipt(request, 20 * SECOND));
 
         assertViolation(Promise.P1, "no client sent");
-        assertThat(new HistoryChecker(cluster).check(List.of(history, other), OPTIONS).violations()).isEmpty();
+        assertThat(new HistoryChecker(cluster)
+                        .check(List.of(history, other), OPTIONS)
+                        .violations())
+                .isEmpty();
     }
 
     private Verdict check() {
@@ -389,7 +401,9 @@ class HistoryCheckerTest {
 
     private void assertViolation(Promise promise, String rule) {
         Verdict verdict = check();
-        assertThat(verdict.violations().stream().filter(violation -> violation.promise() == promise).map(Violation::rule))
+        assertThat(verdict.violations().stream()
+                        .filter(violation -> violation.promise() == promise)
+                        .map(Violation::rule))
                 .anyMatch(actual -> actual.contains(rule));
         assertThat(verdict.isPassed()).isFalse();
     }
@@ -413,11 +427,18 @@ class HistoryCheckerTest {
     }
 
     private void observePayout(long session, int sentSecond, long budgetMs, int index, long version, String state) {
-        history.recordObservation(new Observation(createExchange(session, sentSecond, budgetMs), Kind.PAYOUT, index, version, state, version != Observation.ABSENT));
+        history.recordObservation(new Observation(
+                createExchange(session, sentSecond, budgetMs),
+                Kind.PAYOUT,
+                index,
+                version,
+                state,
+                version != Observation.ABSENT));
     }
 
     private void observeAccount(long session, int sentSecond, long budgetMs, long payoutCount) {
-        history.recordObservation(Observation.fromAccount(createExchange(session, sentSecond, budgetMs), Kind.ACCOUNT, ACCOUNT, payoutCount));
+        history.recordObservation(Observation.fromAccount(
+                createExchange(session, sentSecond, budgetMs), Kind.ACCOUNT, ACCOUNT, payoutCount));
     }
 
     private static Exchange createExchange(long session, int sentSecond, long budgetMs) {
@@ -430,13 +451,32 @@ class HistoryCheckerTest {
 
     private static Payout createPayout(Request request, Commit commit) {
         Destination destination = request.destination();
-        return new Payout(request.idempotencyKey(), request.accountId(), request.amountMinor(), request.currency(),
-                new Destination(destination.routingNumber(), "****" + destination.accountNumber().substring(8), destination.holderName()),
-                request.reference(), "paid", 100, "r-" + request.idempotencyKey(), "", "", commit, "primary", null, false);
+        return new Payout(
+                request.idempotencyKey(),
+                request.accountId(),
+                request.amountMinor(),
+                request.currency(),
+                new Destination(
+                        destination.routingNumber(),
+                        "****" + destination.accountNumber().substring(8),
+                        destination.holderName()),
+                request.reference(),
+                "paid",
+                100,
+                "r-" + request.idempotencyKey(),
+                "",
+                "",
+                commit,
+                "primary",
+                null,
+                false);
     }
 
     private static Payout moveToLedger(Payout payout) {
-        return withField(withField(payout, "location", "gap_ledger"), "gap", new Gap(List.of(FakeCluster.LEDGER_ID), "recovered"));
+        return withField(
+                withField(payout, "location", "gap_ledger"),
+                "gap",
+                new Gap(List.of(FakeCluster.LEDGER_ID), "recovered"));
     }
 
     private Receipt createReceipt(int index, long receivedMicros) {
@@ -444,8 +484,16 @@ class HistoryCheckerTest {
     }
 
     private static Receipt createReceipt(Request request, long receivedMicros) {
-        return new Receipt(request.idempotencyKey(), request.accountId(), request.amountMinor(), request.currency(), request.destination(), request.reference(),
-                "r-" + request.idempotencyKey(), "paid", FakeCluster.formatTime(receivedMicros));
+        return new Receipt(
+                request.idempotencyKey(),
+                request.accountId(),
+                request.amountMinor(),
+                request.currency(),
+                request.destination(),
+                request.reference(),
+                "r-" + request.idempotencyKey(),
+                "paid",
+                FakeCluster.formatTime(receivedMicros));
     }
 
     private static <T> T withField(T record, String field, Object value) {
