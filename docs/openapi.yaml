@@ -932,7 +932,7 @@ components:
         id: {type: string, examples: [s7-e3]}
         incident_id:
           description: >-
-            Shared by the ledgers of one event: promotions of different shards, of the same kind, each within 10 s of
+            Shared by the ledgers of one event: promotions of different shards, with the same cause, each within 10 s of
             the last. It is derived from the earliest of them, so it can change until all those shards are available.
           type: string
         shard: {type: integer}

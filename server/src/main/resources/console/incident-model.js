@@ -27,12 +27,11 @@ export function getStartTime(ledger) {
 
 function createIncident(id, ledgers) {
   const states = ledgers.map(getLedgerState);
-  const causes = new Set(ledgers.map((ledger) => ledger.cause));
   return {
     id,
     ledgers,
     shards: ledgers.map((ledger) => ledger.shard),
-    cause: causes.size === 1 ? ledgers[0].cause : 'failover',
+    cause: ledgers[0].cause,
     complete: ledgers.every((ledger) => ledger.complete),
     startTime: ledgers.map(getStartTime).filter(Boolean).sort()[0] ?? new Date().toISOString(),
     state: ['blocked', 'awaiting_sign_off', 'reconciling', 'signed_off'].find((state) => states.includes(state)),

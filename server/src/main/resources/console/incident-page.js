@@ -1,10 +1,15 @@
 // One incident: what was lost, what reached the bank, what is uncertain, and what to do next.
 
 import { iteratePages } from './api.js';
-import { createAmounts, createBadge, createCard, createEmptyState, createNotice, createTable, createTile, createUserText } from './components.js';
+import {
+  createAmounts, createBadge, createCard, createEmptyState, createFacts, createNotice, createTable, createTile, createUserText,
+} from './components.js';
+import { createCloseButton, openDialog } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { exportPayouts } from './export.js';
-import { capitalize, formatCount, formatDateTime, formatDuration, formatLabel, formatNoun, formatShards, formatTimeOfDay } from './format.js';
+import {
+  capitalize, formatAmounts, formatCount, formatDateTime, formatDuration, formatLabel, formatNoun, formatShards, formatTimeOfDay,
+} from './format.js';
 import { countPayouts, filterTotals, getLedgerState, STATES, STATUSES } from './incident-model.js';
 import { listSteps } from './incident-steps.js';
 import { createSearchForm, PayoutTable, searchPayouts } from './payout-table.js';
@@ -45,7 +50,7 @@ function createTiles({ totals, complete }) {
     'div.tiles',
     createTotalTile('Lost in the gap', totals, 'neutral', complete ? 'Never reached the new primary' : 'At least: the ledger is incomplete'),
     createTotalTile('Reached the bank', [...selectState('paid'), ...selectState('declined')], 'good', 'Paid or declined'),
-    createTotalTile('To be sent', sendable, 'info', 'Paid after sign-off'),
+    createTotalTile('To be sent', sendable, 'info', 'Unsent; paid once signed off'),
     createTotalTile('To be resubmitted', unresolved, 'warning', 'Unsent, and their request is lost'),
     createTotalTile('Uncertain', selectState('uncertain'), 'danger', 'May have reached the bank'),
   );
@@ -90,6 +95,24 @@ function describeSignOff(ledger) {
   return ledger.signed_off_by ? [`${ledger.signed_off_by.actor}: `, createUserText(ledger.signed_off_by.reason)] : 'automatically';
 }
 
+function openLedgerDialog(ledger) {
+  const describeTotal = (total) => html('div', `${formatCount(total.count)} ${total.status} and ${total.state}: ${formatAmounts([total])}`);
+  const describeContradiction = ({ idempotency_key, source, explanation }) =>
+    html('div', createUserText(idempotency_key), ` (${source}): `, createUserText(explanation));
+  openDialog(
+    `Ledger ${ledger.id}`,
+    createFacts([
+      ['Epoch', `${ledger.old_epoch} → ${ledger.new_epoch}`],
+      ['Sources checked', ledger.sources.checked.join(', ') || 'none'],
+      ['Unreachable', ledger.sources.unreachable.join(', ') || 'none'],
+      ['Contradictions', ledger.contradictions.length > 0 ? ledger.contradictions.map(describeContradiction) : 'none'],
+      ['Totals now', ledger.totals.map(describeTotal)],
+      ['At sign-off', ledger.signed_off_totals?.map(describeTotal)],
+    ]),
+    html('footer', createCloseButton('Close')),
+  );
+}
+
 function createLedgerCard({ ledgers }) {
   const rows = ledgers.map((ledger) => html(
     'tr',
@@ -97,14 +120,14 @@ function createLedgerCard({ ledgers }) {
     html('td.code', `${ledger.old_primary ?? '–'} → ${ledger.new_primary}`),
     html('td.number', `(${formatCount(ledger.replay_position)}, ${formatCount(ledger.end_position)}]`),
     html('td.number', formatCount(countPayouts(ledger.totals))),
-    html('td', { title: `Checked: ${ledger.sources.checked.join(', ')}\nUnreachable: ${ledger.sources.unreachable.join(', ')}` },
-      `${ledger.sources.checked.length} checked, ${ledger.sources.unreachable.length} unreachable`),
+    html('td', `${ledger.sources.checked.length} checked, ${ledger.sources.unreachable.length} unreachable`),
     html('td', ledger.comparison
       ? `${formatNoun(ledger.comparison.mismatch_count, 'mismatch', 'mismatches')} in ${formatCount(ledger.comparison.receipt_count)}`
       : html('span.muted', 'not yet')),
     html('td.wrapped', createBadge(getLedgerState(ledger)), html('span.muted', describeSignOff(ledger))),
+    html('td.number', html('button.link', { onclick: () => openLedgerDialog(ledger) }, 'Details')),
   ));
-  const headings = ['Ledger', 'Primary', '>Log positions', '>Payouts', 'Sources', 'Bank comparison', 'Sign-off'];
+  const headings = ['Ledger', 'Primary', '>Log positions', '>Payouts', 'Sources', 'Bank comparison', 'Sign-off', ''];
   return createCard('Ledgers', null, createTable(headings, rows));
 }
 

@@ -101,6 +101,12 @@ export function listSteps(incident, showEntries) {
     ...listFollowUpSteps(incident, showEntries),
   ];
   const pendingCount = countPayouts(incident.totals, { state: 'pending' });
+  const paused = incident.shards.filter((shard) => store.shards?.[shard].outbox_paused);
+  if (paused.length > 0) {
+    const text = 'Nothing is sent, also after sign-off, until an operator resumes it.';
+    const action = html('a.button', { href: '#/actions' }, 'Action log');
+    steps.push({ tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, text, action });
+  }
   const text = pendingCount > 0
     ? `${formatNoun(pendingCount, 'payout')} of the gap will go to the bank with the outbox.`
     : 'Every ledger is signed off, and every payout of the gap has a final state.';

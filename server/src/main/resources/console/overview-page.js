@@ -165,7 +165,7 @@ function createPeerCard(title, peers, showCapacity) {
     html('td', peer.site),
     html('td', createBadge(peer.state)),
     html('td.number', `${peer.healthyCount} of ${peer.shardCount}`),
-    showCapacity && html('td.number', `${peer.usedPercent}%`),
+    showCapacity && html('td.number', peer.state === 'unreachable' ? 'unknown' : `${peer.usedPercent}%`),
   ));
   const headings = ['Name', 'Site', 'State', '>Shards served', ...(showCapacity ? ['>Capacity used'] : [])];
   const content = rows.length > 0 ? createTable(headings, rows) : createEmptyState('No primary reports any.');

@@ -8,10 +8,8 @@ import dev.payoutdb.core.proto.StoredLedger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -25,11 +23,11 @@ final class IncidentIndex {
     private final Map<LedgerId, Start> starts = new HashMap<>();
     private final Map<LedgerId, String> incidentIds = new HashMap<>();
 
-    private record Start(LedgerId id, PromotionCause kind, long timeMs) {}
+    private record Start(LedgerId id, PromotionCause cause, long timeMs) {}
 
     synchronized void add(int shard, StoredLedger ledger) {
         LedgerId id = new LedgerId(shard, ledger.getNewEpoch());
-        Start start = new Start(id, getKind(ledger.getStart().getCause()), getStartTimeMs(ledger));
+        Start start = new Start(id, ledger.getStart().getCause(), getStartTimeMs(ledger));
         if (!start.equals(starts.put(id, start))) {
             incidentIds.clear();
         }
@@ -49,31 +47,44 @@ final class IncidentIndex {
 
     private void assignIncidentIds() {
         List<Start> ordered = new ArrayList<>(starts.values());
-        ordered.sort(Comparator.comparing(Start::kind)
+        ordered.sort(Comparator.comparing(Start::cause)
                 .thenComparingLong(Start::timeMs)
                 .thenComparingInt(start -> start.id().shard())
                 .thenComparingLong(start -> start.id().epoch()));
-        Set<Integer> incidentShards = new HashSet<>();
-        String incidentId = "";
-        Start previous = null;
-        for (Start start : ordered) {
-            if (previous == null
-                    || previous.kind() != start.kind()
-                    || start.timeMs() - previous.timeMs() > MAX_INTERVAL_MS
-                    || incidentShards.contains(start.id().shard())) {
-                incidentId = "incident-" + start.id();
-                incidentShards.clear();
+        int firstIndex = 0;
+        for (int index = 1; index <= ordered.size(); index++) {
+            int boundaryIndex = index == ordered.size() ? index : findBoundary(ordered, firstIndex, index);
+            for (Start start : ordered.subList(firstIndex, boundaryIndex)) {
+                incidentIds.put(
+                        start.id(), "incident-" + ordered.get(firstIndex).id());
             }
-            incidentShards.add(start.id().shard());
-            incidentIds.put(start.id(), incidentId);
-            previous = start;
+            firstIndex = boundaryIndex;
         }
     }
 
-    private static PromotionCause getKind(PromotionCause cause) {
-        return cause == PromotionCause.OPERATOR_FAILOVER || cause == PromotionCause.FORCED_FAILOVER
-                ? PromotionCause.AUTOMATIC_FAILOVER
-                : cause;
+    /**
+     * Returns where the incident of {@code ordered[index]} begins, given that its predecessor's begins at {@code
+     * firstIndex}. A shard that occurs twice had two events, which are divided at the longest interval between them.
+     */
+    private static int findBoundary(List<Start> ordered, int firstIndex, int index) {
+        Start start = ordered.get(index);
+        if (start.cause() != ordered.get(index - 1).cause() || getIntervalMs(ordered, index) > MAX_INTERVAL_MS) {
+            return index;
+        }
+        int boundaryIndex = index;
+        for (int earlier = index - 1; earlier >= firstIndex; earlier--) {
+            if (getIntervalMs(ordered, earlier + 1) > getIntervalMs(ordered, boundaryIndex)) {
+                boundaryIndex = earlier + 1;
+            }
+            if (ordered.get(earlier).id().shard() == start.id().shard()) {
+                return boundaryIndex;
+            }
+        }
+        return firstIndex;
+    }
+
+    private static long getIntervalMs(List<Start> ordered, int index) {
+        return ordered.get(index).timeMs() - ordered.get(index - 1).timeMs();
     }
 
     private static long getStartTimeMs(StoredLedger ledger) {

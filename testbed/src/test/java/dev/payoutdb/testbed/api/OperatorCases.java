@@ -1,0 +1,241 @@
+package dev.payoutdb.testbed.api;
+
+import static dev.payoutdb.testbed.api.ApiFixture.awaitCluster;
+import static dev.payoutdb.testbed.api.ApiFixture.createPayroll;
+import static dev.payoutdb.testbed.api.ApiFixture.getKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.proxy.ReplicationScope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The operations of an operator credential. Each test leaves every shard serving from east. */
+abstract class OperatorCases {
+    private static final Map<String, String> REASON = Map.of("reason", "Ticket 4711");
+
+    private final ApiFixture api;
+    private final ContractClient operator;
+
+    OperatorCases(ApiFixture api) {
+        this.api = api;
+        this.operator = api.operator;
+    }
+
+    @Test
+    void showsShardsAndReadRouting() {
+        api.client.get("/v1/accounts/absent-account").expectProblem(404, "not_found");
+
+        List<JsonNode> shards = api.auditor.listAll("/v1/shards?limit=1");
+
+        assertThat(shards).extracting(shard -> shard.get("shard").asInt()).containsExactly(0, 1);
+        assertThat(shards.getFirst().get("nodes").findValuesAsText("role"))
+                .containsExactlyInAnyOrder("primary", "standby", "replica", "replica", "replica");
+        assertThat(shards.getFirst().get("witnesses")).hasSize(3);
+        assertThat(api.auditor.getJson("/v1/router-statistics").get("reads_answered"))
+                .anyMatch(count -> count.asLong() > 0);
+        operator.get("/v1/shards/2").expectProblem(404, "not_found");
+    }
+
+    @Test
+    void pausesTheOutboxAndRecordsWhoAndWhy() {
+        operator.post("/v1/shards/0/outbox/pause", Map.of()).expectProblem(400, "invalid_request");
+        operator.post("/v1/shards/0/outbox/pause", Map.of("reason", " ")).expectProblem(400, "invalid_request");
+        operator.post("/v1/shards/0/outbox/pause", REASON).expectStatus(200);
+        awaitCluster()
+                .until(() ->
+                        operator.getJson("/v1/shards/0").get("outbox_paused").asBoolean());
+        List<ObjectNode> payouts = createPayroll("paused", 20);
+        api.submit(payouts);
+        assertThat(operator.listAll("/v1/payouts?state=pending&shard=0")).isNotEmpty();
+
+        operator.post("/v1/shards/0/outbox/resume", REASON).expectStatus(200);
+
+        api.awaitState(payouts, "paid");
+        List<JsonNode> actions = api.auditor.listAll("/v1/operator-actions?shard=0&limit=1");
+        assertThat(actions)
+                .extracting(action -> action.get("action").asText())
+                .endsWith("pause_outbox", "resume_outbox");
+        assertThat(actions.getLast().get("actor").asText()).isEqualTo("operator");
+        assertThat(actions.getLast().get("reason").asText()).isEqualTo("Ticket 4711");
+    }
+
+    @Test
+    void resolvesUncertainPayoutsAndReplacesACancelledOne() {
+        List<ObjectNode> requests = createPayroll("uncertain", 12);
+        List<JsonNode> payouts = api.submitUncertain(requests);
+        assertThat(getKeys(operator.listAll("/v1/payouts?state=uncertain&limit=5")))
+                .containsExactlyInAnyOrderElementsOf(getKeys(requests));
+
+        ObjectNode cancellation =
+                createResolution(payouts.getFirst(), "cancelled").put("reason", "Never arrived");
+        cancellation.remove("idempotency_key");
+        operator.post("/v1/payouts/uncertain-0/resolve", cancellation.deepCopy().put("expected_version", 1))
+                .expectProblem(409, "version_conflict");
+        JsonNode cancelled =
+                operator.post("/v1/payouts/uncertain-0/resolve", cancellation).expectStatus(200);
+        assertThat(cancelled.at("/resolution/actor").asText()).isEqualTo("operator");
+        api.client
+                .post(
+                        "/v1/payouts",
+                        requests.getFirst()
+                                .deepCopy()
+                                .put("idempotency_key", "second")
+                                .put("replaces", "uncertain-0"))
+                .expectStatus(201);
+
+        List<ObjectNode> resolutions =
+                payouts.stream().map(payout -> createResolution(payout, "paid")).toList();
+        resolutions.get(1).put("idempotency_key", "absent-key");
+        resolutions.get(2).set("account_id", requests.get(2).get("account_id"));
+        JsonNode results = operator.post(
+                        "/v1/payout-resolutions", Map.of("reason", "Statement", "resolutions", resolutions))
+                .expectStatus(200);
+        assertThat(results.findValuesAsText("code")).containsExactly("version_conflict", "not_found");
+        assertThat(results.findValuesAsText("idempotency_key")).isEqualTo(getKeys(requests.subList(2, 12)));
+        assertThat(getKeys(operator.listAll("/v1/payouts?state=uncertain"))).containsExactly("uncertain-1");
+        operator.post(
+                        "/v1/payout-resolutions",
+                        Map.of(
+                                "reason",
+                                "Statement",
+                                "resolutions",
+                                List.of(createResolution(payouts.get(1), "declined"))))
+                .expectStatus(200);
+    }
+
+    private static ObjectNode createResolution(JsonNode payout, String state) {
+        return ContractClient.JSON
+                .createObjectNode()
+                .put("idempotency_key", payout.get("idempotency_key").asText())
+                .put("expected_version", payout.get("version").asLong())
+                .put("state", state)
+                .put("bank_confirmation", "Case 17");
+    }
+
+    @Test
+    void declaresASiteLostAndRestored() {
+        operator.post("/v1/sites/north/declare-lost", REASON).expectProblem(404, "not_found");
+        JsonNode lost = operator.post("/v1/sites/central/declare-lost", REASON).expectStatus(200);
+        assertThat(lost.at("/declared_by/actor").asText()).isEqualTo("operator");
+        assertThat(api.auditor.getJson("/v1/sites").findValuesAsText("lost")).containsExactly("true", "false", "false");
+
+        operator.post("/v1/sites/central/declare-restored", REASON).expectStatus(200);
+
+        assertThat(api.auditor.getJson("/v1/sites").findValuesAsText("lost")).containsOnly("false");
+    }
+
+    @Test
+    void failsOverListsTheGapAndKeepsCursorsValid() {
+        api.cluster.stallReplication(ReplicationScope.ofShard(0));
+        List<ObjectNode> payouts = createPayroll("gap", 60);
+        api.submit(payouts);
+        List<String> gapKeys = getKeys(api.awaitState(payouts, "paid").stream()
+                .filter(payout -> payout.at("/commit/shard").asInt() == 0)
+                .toList());
+        List<String> allKeys = getKeys(operator.listAll("/v1/payouts?shard=0&limit=10000"));
+        String cursor = operator.getJson("/v1/payouts?shard=0&limit=" + (allKeys.size() - 10))
+                .get("next_cursor")
+                .asText();
+        long epoch = getEpoch(0);
+
+        operator.post("/v1/shards/0/failover", Map.of("expected_epoch", epoch + 1, "reason", "Drill"))
+                .expectProblem(409, "version_conflict");
+        JsonNode promotion = operator.post("/v1/shards/0/failover", Map.of("expected_epoch", epoch, "reason", "Drill"))
+                .expectStatus(200);
+        operator.post("/v1/shards/0/failover", Map.of("expected_epoch", epoch, "reason", "Drill"))
+                .expectProblem(409, "version_conflict");
+        api.cluster.resumeReplication(ReplicationScope.ofShard(0));
+
+        assertThat(promotion.get("primary").asText()).isEqualTo("node-0-1");
+        String path = "/v1/gap-ledgers/" + promotion.get("ledger_id").asText();
+        JsonNode ledger = awaitNoBlockers(path);
+        assertThat(ledger.get("complete").asBoolean()).isTrue();
+        assertThat(ledger.at("/requested_by/reason").asText()).isEqualTo("Drill");
+        assertThat(ledger.at("/counts/recovered").asInt()).isEqualTo(gapKeys.size());
+        assertThat(getKeys(operator.listAll(path + "/entries?limit=7&status=recovered&state=paid")))
+                .containsExactlyInAnyOrderElementsOf(gapKeys);
+        assertThat(operator.listAll(path + "/entries?status=unresolved")).isEmpty();
+        assertThat(getKeys(operator.getJson("/v1/payouts?shard=0&cursor=" + cursor)
+                        .get("data")
+                        .valueStream()
+                        .toList()))
+                .isEqualTo(allKeys.subList(allKeys.size() - 10, allKeys.size()));
+        operator.get("/v1/payouts?state=paid&cursor=" + cursor).expectProblem(400, "invalid_request");
+
+        operator.post(path + "/confirm-fence", REASON).expectProblem(409, "precondition_failed");
+        operator.post(path + "/settle-contradictions", REASON).expectStatus(200);
+        JsonNode signedOff = operator.post(path + "/sign-off", REASON).expectStatus(200);
+        JsonNode repeated =
+                operator.post(path + "/sign-off", Map.of("reason", "Again")).expectStatus(200);
+        assertThat(signedOff.get("signed_off_totals")).isEqualTo(ledger.get("totals"));
+        assertThat(repeated.at("/signed_off_by/reason").asText()).isEqualTo("Ticket 4711");
+        switchOverToEast(0);
+    }
+
+    @Test
+    void marksTheLedgerOfAForcedFailoverIncomplete() {
+        Map<String, Object> request = new HashMap<>(
+                Map.of("expected_epoch", getEpoch(1), "reason", "Drill", "force", true, "target", "node-1-1"));
+        operator.post("/v1/shards/1/failover", request).expectProblem(400, "invalid_request");
+        request.put("statement", "The old primary is dead");
+        // A follower that lags behind a token of these tests would make that token lost.
+        awaitCluster()
+                .until(() -> Set.copyOf(operator.getJson("/v1/shards/1").findValuesAsText("applied_position"))
+                                .size()
+                        == 1);
+        api.cluster.kill("node-1-0");
+
+        String path = "/v1/gap-ledgers/"
+                + operator.post("/v1/shards/1/failover", request)
+                        .expectStatus(200)
+                        .get("ledger_id")
+                        .asText();
+
+        JsonNode ledger = operator.getJson(path);
+        assertThat(ledger.get("complete").asBoolean()).isFalse();
+        assertThat(ledger.at("/unknown_range/after_position")).isEqualTo(ledger.get("end_position"));
+        assertThat(ledger.at("/requested_by/reason").asText()).contains("Drill", "The old primary is dead");
+        operator.post(path + "/sign-off", REASON).expectProblem(409, "precondition_failed");
+        operator.post(path + "/confirm-fence", REASON).expectStatus(200);
+        awaitNoBlockers(path);
+        operator.post(path + "/sign-off", REASON).expectStatus(200);
+        api.cluster.start("node-1-0");
+        switchOverToEast(1);
+    }
+
+    private long getEpoch(int shard) {
+        return operator.getJson("/v1/shards/" + shard).get("epoch").asLong();
+    }
+
+    private JsonNode awaitNoBlockers(String path) {
+        return awaitCluster()
+                .until(
+                        () -> operator.getJson(path),
+                        ledger -> ledger.get("sign_off_blockers").isEmpty());
+    }
+
+    private void switchOverToEast(int shard) {
+        String target = LocalCluster.getNodeName(shard, 0);
+        awaitCluster()
+                .until(() -> operator.getJson("/v1/shards/" + shard)
+                        .get("standby")
+                        .asText()
+                        .equals(target));
+        JsonNode promotion = operator.post(
+                        "/v1/shards/" + shard + "/switchover",
+                        Map.of("expected_epoch", getEpoch(shard), "reason", "Failback"))
+                .expectStatus(200);
+        assertThat(promotion.get("primary").asText()).isEqualTo(target);
+        assertThat(operator.getJson(
+                                "/v1/gap-ledgers/" + promotion.get("ledger_id").asText())
+                        .get("totals"))
+                .isEmpty();
+        api.cluster.awaitReady();
+    }
+}

@@ -1,0 +1,150 @@
+// Follows the incident that IncidentCases.java stages, from the alert to sign-off, in headless Chromium.
+// Screenshots go to testbed/target/console.
+
+import assert from 'node:assert/strict';
+import { readFile } from 'node:fs/promises';
+import { after, test } from 'node:test';
+import { chromium } from 'playwright-core';
+
+const { CHROMIUM, PAYOUTDB_URL, CLIENT_TOKEN, AUDITOR_TOKEN, OPERATOR_TOKEN } = process.env;
+const MARKUP_KEY = '<img src=x onerror=alert(1)>';
+
+const browser = await chromium.launch({
+  executablePath: CHROMIUM,
+  args: ['--disable-gpu', '--disable-quic', '--disable-background-networking', '--disable-component-update', '--disable-sync'],
+});
+after(() => browser.close());
+
+const page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
+const defects = [];
+page.on('pageerror', (error) => defects.push(error.stack));
+page.on('dialog', (dialog) => defects.push(`A script opened a dialog: ${dialog.message()}`));
+page.on('console', (message) => /Content Security Policy|TrustedHTML/.test(message.text()) && defects.push(message.text()));
+page.on('request', (request) => request.url().includes(PAYOUTDB_URL) || defects.push(`Outside request: ${request.url()}`));
+
+const dialog = page.getByRole('dialog');
+const entryRows = page.locator('.payouts[aria-busy=false] tbody tr');
+const getButton = (name, scope = page) => scope.getByRole('button', { name, exact: true });
+const saveScreenshot = (name, fullPage = true) => page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
+
+function waitForTile(label, value) {
+  const tile = page.locator('.tile').filter({ has: page.getByText(label, { exact: true }) });
+  return tile.locator('.value').getByText(value, { exact: true }).waitFor();
+}
+
+async function signIn(token) {
+  await page.getByLabel('Operator or auditor token').fill(token);
+  await getButton('Sign in').click();
+}
+
+async function search(text) {
+  await page.getByLabel('Key or account').fill(text);
+  await getButton('Search').click();
+  await entryRows.first().waitFor();
+}
+
+test('refuses unknown and client tokens', async () => {
+  await page.goto(`${PAYOUTDB_URL}/console`);
+  await signIn('unknown');
+  await page.getByText('This token is unknown or revoked.').waitFor();
+  await signIn(CLIENT_TOKEN);
+  await page.getByText('This is a client token.').waitFor();
+  await saveScreenshot('sign-in');
+});
+
+test('shows an auditor the incident without its actions', async () => {
+  await signIn(AUDITOR_TOKEN);
+  await page.getByRole('link', { name: 'Open incident' }).click();
+  await entryRows.first().waitFor();
+  assert.equal(await getButton('Sign off').isDisabled(), true);
+  await page.getByLabel('Bank state').selectOption('uncertain');
+  await entryRows.first().waitFor();
+  assert.equal(await getButton('Resolve').count(), 0);
+  await getButton('Sign out').click();
+});
+
+test('leads from the alert to what was lost, paid and uncertain', async () => {
+  await signIn(OPERATOR_TOKEN);
+  await page.getByRole('link', { name: 'Overview' }).click();
+  await page.getByText('Automatic failover of shards 0, 1 is awaiting sign-off').waitFor();
+  await waitForTile('Shards serving', '0 of 2');
+  await saveScreenshot('overview');
+
+  await page.getByRole('link', { name: 'Open incident' }).click();
+  await waitForTile('Lost in the gap', '1,726');
+  await waitForTile('Reached the bank', '1,240');
+  await waitForTile('To be sent', '300');
+  await waitForTile('To be resubmitted', '180');
+  await waitForTile('Uncertain', '6');
+  await page.locator('.tile').getByText('350,000 JPY').first().waitFor();
+  await page.locator('.tile').getByText('10,187.85 USD').waitFor();
+  await entryRows.first().waitFor();
+  await saveScreenshot('incident');
+  await saveScreenshot('incident-first-screen', false);
+});
+
+test('pages through the entries', async () => {
+  const firstKey = await entryRows.first().locator('td').first().textContent();
+  for (let screen = 0; screen < 5; screen++) await getButton('Next').click();
+  await page.getByText('Rows 126 to 150').waitFor();
+  assert.equal(await entryRows.count(), 25);
+  assert.notEqual(await entryRows.first().locator('td').first().textContent(), firstKey);
+});
+
+test("searches by key and by account, and keeps users' text as text", async () => {
+  for (const text of [MARKUP_KEY, '=HYPERLINK("x")']) {
+    await search(text);
+    assert.deepEqual(await entryRows.locator('td:first-child').allTextContents(), [MARKUP_KEY]);
+  }
+  await getButton('Evidence').click();
+  await dialog.getByText("rebuilt from the bank's receipt").waitFor();
+  assert.equal(await page.locator('main img, dialog img').count(), 0);
+  await saveScreenshot('evidence', false);
+  await getButton('Close').click();
+  await search('');
+});
+
+test('exports every entry, with no cell that a spreadsheet would run', async () => {
+  const [download] = await Promise.all([page.waitForEvent('download'), getButton('Export CSV').click()]);
+  const lines = (await readFile(await download.path(), 'utf8')).trimEnd().split('\r\n');
+  assert.equal(new Set(lines).size, 1 + 1726);
+  assert.ok(lines.some((line) => line.startsWith(`"${MARKUP_KEY}","'=HYPERLINK(""x"")",1.00,USD,reconstructed,paid,`)));
+  await getButton('Close').click();
+});
+
+test('resolves an uncertain payout', async () => {
+  await getButton('Show them', page.locator('.notice', { hasText: 'Ask the bank about 6 uncertain payouts' })).click();
+  await getButton('Resolve').first().click();
+  await dialog.getByLabel('What the bank confirmed').selectOption('cancelled');
+  await dialog.getByLabel("The bank's confirmation").fill('Case 2291');
+  await dialog.getByLabel('Reason').fill('The bank never received it');
+  await saveScreenshot('resolve', false);
+  await getButton('Resolve', dialog).click();
+  await entryRows.getByText('cancelled').waitFor();
+  await waitForTile('Uncertain', '5');
+});
+
+test('signs off, and sees the unsent payouts reach the bank', async () => {
+  await getButton('Sign off').click();
+  await dialog.getByLabel('Reason').fill('Totals match <b>the payroll</b>');
+  await getButton('Sign off', dialog).click();
+  await page.locator('.heading').getByText('signed off').waitFor();
+  await waitForTile('Reached the bank', '1,540');
+  await saveScreenshot('incident-signed-off');
+  await getButton('Details').first().click();
+  await dialog.locator('dt:text("At sign-off") + dd').getByText('recovered and pending').waitFor();
+  await saveScreenshot('ledger', false);
+  await getButton('Close').click();
+
+  await page.getByRole('link', { name: 'Action log' }).click();
+  await page.getByText('Totals match <b>the payroll</b>').first().waitFor();
+  await saveScreenshot('actions');
+  await page.getByRole('link', { name: 'Uncertain' }).click();
+  await entryRows.first().waitFor();
+  assert.equal(await entryRows.count(), 5);
+  await page.getByRole('link', { name: 'Incidents' }).click();
+  await page.getByRole('link', { name: 'Forced failover of shard 1' }).waitFor();
+  await saveScreenshot('incidents');
+});
+
+test('had no script error, policy violation or outside request', () => assert.deepEqual(defects, []));
