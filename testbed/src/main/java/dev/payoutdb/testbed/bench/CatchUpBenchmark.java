@@ -3,8 +3,8 @@ package dev.payoutdb.testbed.bench;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.payoutdb.testbed.chaos.Polling;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.Polling;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel.Node;
 import dev.payoutdb.testbed.history.ApiModel.Shard;

@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.chaos;
 
+import dev.payoutdb.testbed.cluster.Polling;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel.Node;
 import dev.payoutdb.testbed.history.ApiModel.Shard;

@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.chaos;
 
 import dev.payoutdb.testbed.cluster.ClusterException;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.Polling;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;

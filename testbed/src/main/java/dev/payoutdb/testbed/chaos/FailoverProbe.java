@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.chaos;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.testbed.cluster.Polling;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel;
 import dev.payoutdb.testbed.history.ApiModel.Commit;

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a whole cluster, and stops it in order. */
@@ -39,9 +38,11 @@ final class ClusterLifecycle {
     /** Starts the cluster. After a failure, none of its processes is left. */
     void start(ClusterOptions options) {
         try {
-            // Once the proxy runs, a concurrent start of the same directory is refused.
-            ClusterFile file = directory.callLocked(() -> install(options));
-            startProcesses(file, options.progressListener);
+            // Under the lock, so that a concurrent start of the same directory finds the processes and is refused.
+            List<String> names = directory.callLocked(() -> launchProcesses(options));
+            supervisor.awaitHealthy(names);
+            options.progressListener.accept("Waiting until every shard serves from east");
+            new ClusterReadiness(directory.readClusterFile(), true).awaitReady();
         } catch (RuntimeException exception) {
             if (watchdog != null) {
                 supervisor.abort();
@@ -69,8 +70,10 @@ final class ClusterLifecycle {
         releaseOwnership();
     }
 
-    private ClusterFile install(ClusterOptions options) {
-        checkStopped();
+    private List<String> launchProcesses(ClusterOptions options) {
+        if (directory.hasClusterFile()) {
+            stopLeftoverProcesses();
+        }
         ClusterSpec spec = choosePorts(readSpec(options));
         try {
             new ClusterInstaller(directory, spec).install();
@@ -78,19 +81,22 @@ final class ClusterLifecycle {
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot set up the cluster in " + directory.getRoot(), exception);
         }
-        supervisor.launch(List.of(ClusterProcess.PROXY));
-        return directory.readClusterFile();
+        List<String> names = directory.readClusterFile().getProcessNames(_ -> true);
+        options.progressListener.accept("Starting %d processes".formatted(names.size()));
+        supervisor.launch(names);
+        return names;
     }
 
-    private void checkStopped() {
-        List<String> running = directory.hasClusterFile()
-                ? directory.readClusterFile().getProcessNames(ClusterProcess::isRunning)
-                : List.of();
-        if (!running.isEmpty()) {
+    /** The proxy and the provider outlive the loss of every site. If anything else runs, the cluster is up. */
+    private void stopLeftoverProcesses() {
+        ClusterFile file = directory.readClusterFile();
+        List<String> running = file.getProcessNames(ClusterProcess::isRunning);
+        if (running.stream().anyMatch(name -> file.getProcess(name).site() != null)) {
             throw new ClusterException(
                     "The cluster in %s is already up, with %d processes. Stop it with: payoutdb cluster down --dir %s"
                             .formatted(directory.getRoot(), running.size(), directory.getRoot()));
         }
+        supervisor.terminate(running);
     }
 
     private ClusterSpec readSpec(ClusterOptions options) {
@@ -124,15 +130,6 @@ final class ClusterLifecycle {
                             .formatted(port, spec.basePort(), spec.basePort() + portCount - 1));
         });
         return spec;
-    }
-
-    private void startProcesses(ClusterFile file, Consumer<String> progressListener) {
-        List<String> names = file.getProcessNames(_ -> true);
-        progressListener.accept("Starting %d processes".formatted(names.size()));
-        supervisor.launch(names);
-        supervisor.awaitHealthy(names);
-        progressListener.accept("Waiting until every shard serves from east");
-        new ClusterReadiness(directory.readClusterFile(), true).awaitReady();
     }
 
     private void releaseOwnership() {

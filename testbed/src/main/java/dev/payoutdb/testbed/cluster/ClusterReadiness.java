@@ -42,7 +42,7 @@ final class ClusterReadiness {
 
     void awaitReady() {
         List<Obstacle> obstacles = new ArrayList<>();
-        boolean ready = Polling.waitUntil(TIMEOUT, POLL_INTERVAL, () -> {
+        boolean ready = Polling.pollCondition(TIMEOUT, POLL_INTERVAL, () -> {
             ProcessSupervisor.checkRunning(runningProcesses);
             obstacles.clear();
             findObstacle().ifPresent(obstacles::add);

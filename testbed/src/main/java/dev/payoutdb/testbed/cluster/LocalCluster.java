@@ -123,12 +123,14 @@ public final class LocalCluster implements AutoCloseable {
         supervisor.sendSignal(Signal.CONT, resolveTargets(targets));
     }
 
-    /** Starts those of the processes that are not running, and waits until they listen. */
+    /** Starts those of the processes that are not running, the proxy included, and waits until they listen. */
     public void start(String... targets) {
-        checkUp();
+
         List<String> names = resolveTargets(targets).stream()
                 .filter(name -> !isRunning(name))
                 .toList();
+        supervisor.launch(List.of(ClusterProcess.PROXY));
+        supervisor.awaitHealthy(List.of(ClusterProcess.PROXY));
         network.updateFaults(faults -> faults.markAlive(names));
         supervisor.launch(names);
         supervisor.awaitHealthy(names);
@@ -218,8 +220,7 @@ public final class LocalCluster implements AutoCloseable {
         ClusterFile file = getClusterFile();
         Set<String> names = new LinkedHashSet<>();
         for (String target : targets) {
-            checkArgument(
-                    !target.equals(ClusterProcess.PROXY), "The proxy injects the faults, and cannot be their target");
+
             List<String> siteProcesses = file.getProcessNames(process -> target.equals(process.site()));
             names.addAll(
                     siteProcesses.isEmpty() ? List.of(file.getProcess(target).name()) : siteProcesses);

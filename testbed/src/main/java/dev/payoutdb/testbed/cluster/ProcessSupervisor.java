@@ -43,7 +43,7 @@ final class ProcessSupervisor {
         ClusterFile file = directory.readClusterFile();
         List<ClusterProcess> pending =
                 new ArrayList<>(names.stream().map(file::getProcess).toList());
-        boolean healthy = Polling.waitUntil(START_TIMEOUT, HEALTH_POLL_INTERVAL, () -> {
+        boolean healthy = Polling.pollCondition(START_TIMEOUT, HEALTH_POLL_INTERVAL, () -> {
             checkRunning(pending);
             while (!pending.isEmpty() && HealthChecks.hasStarted(pending.getFirst())) {
                 pending.removeFirst();
@@ -127,7 +127,7 @@ final class ProcessSupervisor {
     }
 
     private static boolean awaitExit(List<OsProcess> processes) {
-        return Polling.waitUntil(
+        return Polling.pollCondition(
                 STOP_TIMEOUT, EXIT_POLL_INTERVAL, () -> processes.stream().noneMatch(OsProcess::isRunning));
     }
 

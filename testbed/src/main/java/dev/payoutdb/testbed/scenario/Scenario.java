@@ -61,7 +61,7 @@ public final class Scenario implements AutoCloseable {
     /** Waits for {@code condition}, and throws an {@link UnmetExpectationException} after the timeout. */
     public static void waitUntil(String expectation, BooleanSupplier condition) {
         checkExpectation(
-                Polling.waitUntil(TIMEOUT, POLL_INTERVAL, condition),
+                Polling.pollCondition(TIMEOUT, POLL_INTERVAL, condition),
                 "%s within %d s",
                 expectation,
                 TIMEOUT.toSeconds());

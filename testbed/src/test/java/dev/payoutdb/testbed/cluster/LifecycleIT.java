@@ -1,9 +1,13 @@
 package dev.payoutdb.testbed.cluster;
 
+import static dev.payoutdb.testbed.cluster.LocalCluster.CENTRAL;
+import static dev.payoutdb.testbed.cluster.LocalCluster.EAST;
+import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.testbed.load.Payroll;
+import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -39,6 +43,21 @@ class LifecycleIT extends AbstractClusterTest {
             assertThat(scenario.submitPayroll(paidPayroll).replayedCount()).isEqualTo(PAYROLL_SIZE);
             scenario.awaitPaidOnce(payrollInFlight);
             assertPromisesKept();
+        }
+    }
+
+    @Test
+    void resumesAfterEverySiteIsKilled() throws IOException {
+        try (PortRange ports = PortRange.reserve(100)) {
+            startCluster(createOptions().setBasePort(ports.getBasePort()));
+            cluster.stallReplication(ReplicationScope.ALL);
+            scenario.awaitPaidOnce(scenario.submitNewPayroll(PAYROLL_SIZE, 0));
+            try (LocalCluster killedCluster = cluster) {
+                killedCluster.kill(EAST, WEST, CENTRAL);
+                cluster = LocalCluster.up(new ClusterOptions(directory));
+                payNewPayroll();
+                assertPromisesKept();
+            }
         }
     }
 
