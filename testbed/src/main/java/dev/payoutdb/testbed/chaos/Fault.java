@@ -5,6 +5,7 @@ import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -25,6 +26,10 @@ public enum Fault {
     LOSE_COORDINATOR_AND_PRIMARY(1, Effect.FAILOVER),
     TERMINATE_GATEWAY_AND_KILL_PRIMARY(1, Effect.FAILOVER),
     ISOLATE_SITE(2, Effect.FAILOVER),
+    OLD_DISK_AND_KILL_PRIMARY(3, Effect.FAILOVER),
+    LONG_OUTAGE(1, Effect.FAILOVER),
+    OVERLAPPING_FAULTS(5, Effect.UNCERTAIN_PAYOUTS),
+    DESTROY_SITE_AND_RESUBMIT(2, Effect.UNCERTAIN_PAYOUTS),
     LOSE_GATEWAY_AND_PRIMARY(2, Effect.UNCERTAIN_PAYOUTS),
     PAUSE_GATEWAY_AND_KILL_PRIMARY(1, Effect.UNCERTAIN_PAYOUTS),
     PROVIDER_FAULTS_AND_KILL_PRIMARY(2, Effect.UNCERTAIN_PAYOUTS),
@@ -133,6 +138,15 @@ public enum Fault {
             case PAUSE_SITE -> failSite(injection, site -> injection.pause(injection.getSiteProcesses(site)));
             case KILL_SITE -> failSite(injection, site -> injection.kill(injection.getSiteProcesses(site)));
             case DESTROY_SITE -> failSite(injection, site -> injection.destroy(injection.getSiteProcesses(site)));
+            case DESTROY_SITE_AND_RESUBMIT -> destroySiteAndResubmit(injection);
+            case OLD_DISK_AND_KILL_PRIMARY -> restoreOldDisk(injection);
+            case OVERLAPPING_FAULTS -> overlapFaults(injection);
+            case LONG_OUTAGE -> {
+                // Routers hold writes through a short outage. A long one makes them answer not_committed.
+                int shard = injection.pickShards().getFirst().shard();
+                injection.kill(injection.getProcesses(process -> Objects.equals(process.shard(), shard)));
+                injection.sleepBetween(15_000, 18_000);
+            }
             case KILL_ALL_SITES -> {
                 injection.createGap(injection.pickShards());
                 injection.kill(injection.getProcesses(process -> process.site() != null));
@@ -181,6 +195,55 @@ public enum Fault {
             injection.sleepBetween(0, 300);
             injection.kill(primaries);
         });
+    }
+
+    /** Resolves the unresolved entries by sending them again, and then loses those bodies in a second failover. */
+    private static void destroySiteAndResubmit(Injection injection) {
+        failSite(injection, site -> injection.destroy(injection.getSiteProcesses(site)));
+        injection.repair();
+        injection.waitForRedundancy();
+        failShards(injection, injection.pickShards(), shards -> {
+            injection.resubmitPayouts();
+            killOrDestroy(injection, Injection.getPrimaries(shards));
+        });
+    }
+
+    /** Copies a disk, lets the process take part in a failover, and then starts it from the copy. */
+    private static void restoreOldDisk(Injection injection) {
+        List<String> names = injection.pickProcess(
+                injection.pickOne(List.of(ClusterProcess.WITNESS, ClusterProcess.NODE, ClusterProcess.COORDINATOR)));
+        injection.kill(names);
+        injection.copyDisk(names.getFirst());
+        injection.repair();
+        injection.waitForRedundancy();
+        failPrimaries(injection, injection::kill);
+        injection.repair();
+        injection.waitForRedundancy();
+        failPrimaries(injection, primaries -> {
+            injection.kill(names);
+            injection.restoreDisk(names.getFirst());
+            injection.startStoppedProcesses();
+            injection.kill(primaries);
+        });
+    }
+
+    /** Adds and ends faults that lose no data, without a wait for recovery between them. */
+    private static void overlapFaults(Injection injection) {
+        injection.createGap(injection.pickShards());
+        for (int step = 0; step < 8; step++) {
+            List<String> names = injection.pickActiveProcess();
+            injection
+                    .<Runnable>pickOne(List.of(
+                            () -> injection.kill(names),
+                            () -> injection.kill(names),
+                            () -> injection.pause(names),
+                            () -> injection.pause(names),
+                            () -> injection.isolate(names.getFirst(), true, injection.pickBoolean()),
+                            () -> injection.isolate(injection.pickOne(Injection.SITES), injection.pickBoolean(), true),
+                            injection::repair))
+                    .run();
+            injection.sleepBetween(0, 2000);
+        }
     }
 
     private static void holdFault(Injection injection, Runnable action) {

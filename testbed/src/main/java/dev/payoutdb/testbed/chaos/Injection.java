@@ -2,14 +2,22 @@ package dev.payoutdb.testbed.chaos;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.load.LoadGenerator;
+import dev.payoutdb.testbed.load.Payroll;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -41,11 +49,12 @@ final class Injection {
     private final LoadGenerator generator;
     private final ChaosOperator operator;
     private final ApiClient api;
-    private final List<Shard> shards;
     private final RandomGenerator random;
     private final Consumer<String> log;
     private final Set<String> stopped = new LinkedHashSet<>();
     private final Set<String> paused = new LinkedHashSet<>();
+    private final int firstPayoutIndex;
+    private List<Shard> shards;
     private long deliveryFaultStartMicros;
     private boolean providerFaulty;
 
@@ -61,6 +70,7 @@ final class Injection {
         this.operator = operator;
         this.api = new ApiClient(generator.getEndpoints());
         this.shards = shards;
+        this.firstPayoutIndex = generator.getHistory().getPayoutCount();
         this.random = random;
         this.log = log;
     }
@@ -109,6 +119,16 @@ final class Injection {
                 && !getPrimaries(shards).contains(process.name()))));
     }
 
+    /** Returns a process of the product that is neither stopped nor paused, in half of the calls a primary or standby. */
+    List<String> pickActiveProcess() {
+        List<String> active = getProcesses(process ->
+                process.site() != null && !stopped.contains(process.name()) && !paused.contains(process.name()));
+        List<String> leaders = Stream.concat(getPrimaries(shards).stream(), getStandbys(shards).stream())
+                .filter(active::contains)
+                .toList();
+        return List.of(pickOne(random.nextBoolean() && !leaders.isEmpty() ? leaders : active));
+    }
+
     <T> T pickOne(List<T> items) {
         return items.get(random.nextInt(items.size()));
     }
@@ -138,6 +158,41 @@ final class Injection {
         generator.submitPayroll(generator.createPayroll(
                 payoutCount,
                 targets.size() == 1 ? OptionalInt.of(targets.getFirst().shard()) : OptionalInt.empty()));
+    }
+
+    /** Sends every payout since the start of this injection again. */
+    void resubmitPayouts() {
+        Payroll payroll = new Payroll(firstPayoutIndex, generator.getHistory().getPayoutCount() - firstPayoutIndex);
+        log.accept("resubmit: " + generator.submitPayroll(payroll));
+    }
+
+    /** Copies the disk of the stopped process {@code name}. */
+    void copyDisk(String name) {
+        log.accept("copy the disk of " + name);
+        Path source = cluster.getClusterFile().getProcess(name).dataDirectory();
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, getDiskCopy().resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Replaces the disk of the stopped process {@code name} with the copy. */
+    void restoreDisk(String name) {
+        log.accept("restore the old disk of " + name);
+        Path directory = cluster.getClusterFile().getProcess(name).dataDirectory();
+        try {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            Files.move(getDiskCopy(), directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void waitForRedundancy() {
+        shards = operator.waitForRedundancy();
     }
 
     void stallReplication(ReplicationScope scope) {
@@ -248,7 +303,14 @@ final class Injection {
                             deliveryFaultStartMicros,
                             generator.getHistory().getTimeMicros() + (providerFaulty ? HOLD_MS * 1000L : 0));
         }
+        paused.clear();
+        providerFaulty = false;
+        deliveryFaultStartMicros = 0;
         startStoppedProcesses();
+    }
+
+    private Path getDiskCopy() {
+        return cluster.getDirectory().resolve("old-disk-" + firstPayoutIndex);
     }
 
     private void beginDeliveryFault() {
