@@ -12,6 +12,7 @@ import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,10 +24,14 @@ final class BatchWrite {
     private final Environment environment;
     private final WriteDispatcher dispatcher;
     private final SessionToken requestToken;
-    private final BatchCollector<WrittenPayout> collector;
+    private final Consumer<BatchResponse<WrittenPayout>> callback;
+    private final List<Result<WrittenPayout>> results;
     private final List<PendingWrite> admitted = new ArrayList<>();
     private final Map<String, WriteSequence> sequencesByAccount = new HashMap<>();
     private Cancellable timeout = () -> {};
+    private int unfinishedCount;
+    private SessionToken replyToken;
+    private String servedBy = "";
 
     BatchWrite(
             Environment environment,
@@ -37,10 +42,10 @@ final class BatchWrite {
         this.environment = environment;
         this.dispatcher = dispatcher;
         this.requestToken = token;
-        this.collector = new BatchCollector<>(payoutCount, token, response -> {
-            timeout.cancel();
-            callback.accept(response);
-        });
+        this.replyToken = token;
+        this.callback = callback;
+        this.results = new ArrayList<>(Collections.nCopies(payoutCount, null));
+        this.unfinishedCount = payoutCount;
     }
 
     /**
@@ -56,10 +61,9 @@ final class BatchWrite {
             PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
             RouterError tokenError = tokenErrors.get(write.accountShard);
             if (tokenError != null) {
-                collector.setResult(index, new Result.Failure<>(tokenError));
+                setResult(index, new Result.Failure<>(tokenError));
             } else if (!dispatcher.admitWrite(write)) {
-                collector.setResult(
-                        index, createRefusal(write, ErrorCode.OVERLOADED, "Too many writes are in progress."));
+                setResult(index, createRefusal(write, ErrorCode.OVERLOADED, "Too many writes are in progress."));
             } else {
                 admitted.add(write);
                 sequencesByKey
@@ -135,7 +139,8 @@ final class BatchWrite {
     }
 
     private void showPayout(PendingWrite write, StoredPayout payout, String nodeName) {
-        collector.recordAnswer(write.accountShard, payout.getVersionEpoch(), payout.getVersion(), nodeName);
+        replyToken = replyToken.advance(write.accountShard, payout.getVersionEpoch(), payout.getVersion());
+        servedBy = nodeName;
     }
 
     private void claimAgain(PendingWrite write) {
@@ -177,7 +182,15 @@ final class BatchWrite {
         if (!write.finished) {
             write.finished = true;
             dispatcher.releaseWrite(write);
-            collector.setResult(write.index, result);
+            setResult(write.index, result);
+        }
+    }
+
+    private void setResult(int index, Result<WrittenPayout> result) {
+        results.set(index, result);
+        if (--unfinishedCount == 0) {
+            timeout.cancel();
+            callback.accept(new BatchResponse<>(results, replyToken, servedBy));
         }
     }
 }

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one client request into shard reads, and applies the rules of tokens and staleness budgets to each. */
 final class ClientRead {
-    /** The keys of one lookup that are in progress at a time, so that it does not fill the nodes' queues. */
-    private static final int LOOKUP_WINDOW = 1_000;
-
     private final ReadDispatcher dispatcher;
     private final ShardMap shardMap;
     private final ReadOptions options;
@@ -35,6 +32,10 @@ final class ClientRead {
         boolean refused =
                 result instanceof Result.Failure<T> failure && failure.error().retryAfterMs() > 0;
         return new Response<>(result, replyToken, refused ? "" : servedBy);
+    }
+
+    <T> BatchResponse<T> createBatchResponse(List<Result<T>> results) {
+        return new BatchResponse<>(results, replyToken, servedBy);
     }
 
     /** Checks the token's entries for {@code shard}, and reduces them to one. */
@@ -94,35 +95,6 @@ final class ClientRead {
                         result.getStatus() == ReadResult.Status.FOUND
                                 ? new Result.Success<>(result.getPayouts(0))
                                 : createNotFound("No payout has this idempotency key."))));
-    }
-
-    void readPayouts(List<String> keys, Consumer<BatchResponse<StoredPayout>> callback) {
-        BatchCollector<StoredPayout> collector = new BatchCollector<>(
-                keys.size(),
-                options.token(),
-                response -> callback.accept(new BatchResponse<>(response.results(), replyToken, servedBy)));
-        new Object() {
-            int startedCount;
-            int activeCount;
-            boolean starting;
-
-            /** A loop and not a recursion, because a refusal completes before its call returns. */
-            void startReads() {
-                starting = true;
-                while (startedCount < keys.size() && activeCount < LOOKUP_WINDOW) {
-                    int index = startedCount++;
-                    activeCount++;
-                    readPayout(keys.get(index), null, result -> {
-                        activeCount--;
-                        collector.setResult(index, result);
-                        if (!starting) {
-                            startReads();
-                        }
-                    });
-                }
-                starting = false;
-            }
-        }.startReads();
     }
 
     void readAccount(String accountId, Consumer<Result<StoredAccount>> callback) {

@@ -141,12 +141,8 @@ public final class Router {
     /** Reads up to {@link #MAX_BATCH_SIZE} payouts. */
     public void readPayouts(
             List<String> idempotencyKeys, ReadOptions options, Consumer<BatchResponse<StoredPayout>> callback) {
-        if (idempotencyKeys.isEmpty()) {
-            callback.accept(new BatchResponse<>(List.of(), options.token(), ""));
-            return;
-        }
-        checkBatchSize(idempotencyKeys.size());
-        createRead(options).readPayouts(idempotencyKeys, callback);
+        checkArgument(idempotencyKeys.size() <= MAX_BATCH_SIZE, "Too many idempotencyKeys: %s", idempotencyKeys.size());
+        new BulkLookup(createRead(options), idempotencyKeys, callback).startReads();
     }
 
     public void readAccount(String accountId, ReadOptions options, Consumer<Response<StoredAccount>> callback) {
