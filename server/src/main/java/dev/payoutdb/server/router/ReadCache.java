@@ -25,6 +25,9 @@ final class ReadCache {
     private final NodeDirectory directory;
     private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
 
+    /** The hash of the last row that a follower answered for, by slot. */
+    private final int[] lastHashes = new int[SLOT_COUNT];
+
     ReadCache(NodeDirectory directory) {
         this.directory = directory;
     }
@@ -35,14 +38,20 @@ final class ReadCache {
 
     /** Stores the FOUND {@code result} of a cacheable read that was sent at {@code sentAtNanos}. */
     void put(ShardRead read, ReadResult result, String nodeName, boolean fromPrimary, long sentAtNanos) {
+        String identifier = getIdentifier(read);
+        int slot = getSlot(identifier);
+        if (!fromPrimary && lastHashes[slot] != identifier.hashCode()) {
+            // Most rows are read once. Storing them would only lengthen the garbage collector's pauses.
+            lastHashes[slot] = identifier.hashCode();
+            return;
+        }
         if (!result.hasStalenessUs()) {
             return;
         }
         // The node measured the staleness after sentAtNanos, so this time is no later than the proven one.
         long stalenessNanos = TimeUnit.MICROSECONDS.toNanos(result.getStalenessUs());
         long provenNanos = sentAtNanos - stalenessNanos - stalenessNanos / ShardRead.CLOCK_DRIFT_DIVISOR;
-        String identifier = getIdentifier(read);
-        entries[getSlot(identifier) + (fromPrimary ? 1 : 0)] =
+        entries[slot + (fromPrimary ? 1 : 0)] =
                 new Entry(identifier, read.shard, result, nodeName, sentAtNanos, provenNanos);
     }
 

@@ -69,6 +69,7 @@ final class ReadDispatcher {
     private long nextRequestId;
     private int pendingCount;
     private boolean sweepScheduled;
+    private boolean hedgingDeferred;
 
     ReadDispatcher(Environment environment, NodeDirectory directory) {
         this.environment = environment;
@@ -236,8 +237,12 @@ final class ReadDispatcher {
     private void scheduleSweep() {
         if (!sweepScheduled && !sentBatches.isEmpty()) {
             sweepScheduled = true;
+            long dueAtMs = loop.monotonicMillis() + SWEEP_INTERVAL_MS;
             loop.schedule(SWEEP_INTERVAL_MS, () -> {
                 sweepScheduled = false;
+                // After a pause of this router, the replies are probably in its sockets. It reads them once before it
+                // hedges.
+                hedgingDeferred = !hedgingDeferred && loop.monotonicMillis() - dueAtMs > HEDGE_SLACK_MS / 2;
                 sweepBatches();
                 scheduleSweep();
             });
@@ -252,7 +257,7 @@ final class ReadDispatcher {
             Batch batch = batches.next();
             double lateAfterMs =
                     2 * batch.node.getRoundTripMs() + (batch.acknowledged ? RESULT_SLACK_MS : HEDGE_SLACK_MS);
-            if (!batch.hedged && !batch.toPrimary && nowMs - batch.sentAtMs > lateAfterMs) {
+            if (!hedgingDeferred && !batch.hedged && !batch.toPrimary && nowMs - batch.sentAtMs > lateAfterMs) {
                 hedgeBatch(batch, nowMs);
             }
             if (nowMs >= batch.firstDeadlineMs) {
