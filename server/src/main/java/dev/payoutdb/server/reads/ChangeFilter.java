@@ -1,5 +1,6 @@
 package dev.payoutdb.server.reads;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChangePage;
 import dev.payoutdb.core.proto.LogPoint;
@@ -25,7 +26,7 @@ final class ChangeFilter {
 
     private static final long LIVE_WITHIN_MS = 2_500;
 
-    private record Page(long endPosition, int[] hashes) {}
+    private record Page(long endPosition, ImmutableIntArray hashes) {}
 
     private final StateView state;
     private final ProvenTime coveredTime = new ProvenTime();
@@ -61,13 +62,10 @@ final class ChangeFilter {
         long endPosition = page.getEndPosition();
         boolean isNew = endPosition > getKnownPosition();
         if (isNew && page.getHashesCount() > 0) {
-            int[] hashes = new int[page.getHashesCount()];
-            for (int index = 0; index < hashes.length; index++) {
-                hashes[index] = page.getHashes(index);
-                positionsByHash.put(hashes[index], endPosition);
-            }
+            ImmutableIntArray hashes = ImmutableIntArray.copyOf(page.getHashesList());
+            hashes.forEach(hash -> positionsByHash.put(hash, endPosition));
             pages.addLast(new Page(endPosition, hashes));
-            hashCount += hashes.length;
+            hashCount += hashes.length();
         }
         coveredPosition = Math.max(coveredPosition, endPosition);
         if (coveredPosition < committed.getPosition()) {
@@ -86,10 +84,8 @@ final class ChangeFilter {
         }
         while (!pages.isEmpty() && pages.getFirst().endPosition() <= applied.getPosition()) {
             Page page = pages.removeFirst();
-            hashCount -= page.hashes().length;
-            for (int hash : page.hashes()) {
-                positionsByHash.remove(hash, page.endPosition());
-            }
+            hashCount -= page.hashes().length();
+            page.hashes().forEach(hash -> positionsByHash.remove(hash, page.endPosition()));
         }
     }
 

@@ -19,9 +19,11 @@ import java.util.concurrent.TimeUnit;
  * keeps to its {@link ReadBudget}. Reads that cannot be answered yet wait in a bounded list.
  */
 final class ReadScheduler {
-    private static final long SLICE_NANOS = 500_000;
-    /** Bounds a slice and its reply's size where the clock is too coarse to do so. */
-    private static final int SLICE_ROW_COUNT = 256;
+    private static final long MIN_SLICE_NANOS = 500_000;
+    private static final long MAX_PRIMARY_SLICE_NANOS = 1_000_000;
+    private static final long MAX_FOLLOWER_SLICE_NANOS = 20_000_000;
+    /** Bounds the size of a reply. */
+    private static final int REPLY_ROW_COUNT = 256;
 
     private static final int MAX_QUEUED_COUNT = 20_000;
     private static final int MAX_WAITING_COUNT = 10_000;
@@ -44,6 +46,7 @@ final class ReadScheduler {
     private final Map<ReadResult.Status, Counter> resultCounters = new EnumMap<>(ReadResult.Status.class);
     private final Counter expiredCounter;
     private long lastEmptyNanos;
+    private long sliceEndNanos;
     private boolean sliceScheduled;
     private boolean wakeScheduled;
     private boolean waitCheckScheduled;
@@ -55,6 +58,7 @@ final class ReadScheduler {
         this.evaluator = evaluator;
         this.replies = replies;
         this.budget = new ReadBudget(loop.nanoTime());
+        this.sliceEndNanos = loop.nanoTime();
         for (ReadResult.Status status : ReadResult.Status.values()) {
             resultCounters.put(status, createCounter(status.name().toLowerCase(Locale.ROOT)));
         }
@@ -106,17 +110,17 @@ final class ReadScheduler {
         boolean limited = sharePercent > 0 && host.isPrimary();
         long delayMs = limited ? budget.computeDelayMs(startNanos, sharePercent) : 0;
         if (delayMs == 0) {
-            long nowNanos = startNanos;
-            int rowCount = 0;
-            while (!queue.isEmpty()
-                    && (sharePercent == 0 || (rowCount < SLICE_ROW_COUNT && nowNanos - startNanos < SLICE_NANOS))) {
-                rowCount += runRead(queue.removeFirst(), nowNanos);
-                nowNanos = loop.nanoTime();
-            }
+            // Reads may take as long as other work just did, or a follower that is catching up would starve them.
+            long sliceNanos = Math.clamp(
+                    startNanos - sliceEndNanos,
+                    MIN_SLICE_NANOS,
+                    limited ? MAX_PRIMARY_SLICE_NANOS : MAX_FOLLOWER_SLICE_NANOS);
+            runReads(startNanos, sharePercent == 0 ? Long.MAX_VALUE : sliceNanos);
         }
         replies.flush();
+        sliceEndNanos = loop.nanoTime();
         if (limited && delayMs == 0) {
-            budget.charge(loop.nanoTime() - startNanos);
+            budget.charge(sliceEndNanos - startNanos);
         }
         if (queue.isEmpty()) {
             lastEmptyNanos = startNanos;
@@ -126,6 +130,19 @@ final class ReadScheduler {
                 sliceScheduled = false;
                 runSlice();
             });
+        }
+    }
+
+    private void runReads(long startNanos, long sliceNanos) {
+        int rowCount = 0;
+        for (long nowNanos = startNanos;
+                !queue.isEmpty() && nowNanos - startNanos < sliceNanos;
+                nowNanos = loop.nanoTime()) {
+            rowCount += runRead(queue.removeFirst(), nowNanos);
+            if (rowCount >= REPLY_ROW_COUNT) {
+                replies.flush();
+                rowCount = 0;
+            }
         }
     }
 
