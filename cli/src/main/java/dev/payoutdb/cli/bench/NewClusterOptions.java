@@ -57,8 +57,14 @@ final class NewClusterOptions {
             description = "Set a latency, limit or fault of the simulated provider.")
     Map<String, String> providerSettings = new LinkedHashMap<>();
 
-    @Option(names = "--cpu-list", paramLabel = "GLOB=CPUS", description = "Pin processes to CPUs, as in 'node-0-0=3'.")
+    @Option(names = "--pin", paramLabel = "GLOB=CPUS", description = "Pin processes to CPUs, as in 'node-0-0=3'.")
     Map<String, String> cpuLists = new LinkedHashMap<>();
+
+    @Option(
+            names = "--jvm-options",
+            paramLabel = "GLOB=OPTIONS",
+            description = "Add JVM options to the matching processes.")
+    Map<String, String> jvmOptions = new LinkedHashMap<>();
 
     interface Run<T> {
         T runOn(LocalCluster cluster) throws IOException;
@@ -90,6 +96,7 @@ final class NewClusterOptions {
         settings.forEach(options::putSetting);
         providerSettings.forEach(options::putProviderSetting);
         cpuLists.forEach(options::putCpuList);
+        jvmOptions.forEach(options::putJvmOptions);
         return options;
     }
 }

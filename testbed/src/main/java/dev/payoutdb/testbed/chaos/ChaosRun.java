@@ -138,7 +138,7 @@ public final class ChaosRun {
             }
             injection.repair();
             restartCrashedProcesses(fault, injection);
-            List<Shard> shards = operator.waitForRedundancy();
+            List<Shard> shards = injection.waitForRedundancy();
             attributeLedgers(fault);
             return shards;
         } finally {

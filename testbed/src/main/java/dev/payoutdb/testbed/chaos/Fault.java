@@ -36,6 +36,7 @@ public enum Fault {
     PAUSE_SITE(1, Effect.UNCERTAIN_PAYOUTS),
     KILL_SITE(1, Effect.UNCERTAIN_PAYOUTS),
     DESTROY_SITE(2, Effect.UNCERTAIN_PAYOUTS),
+    DESTROY_SITE_WITHOUT_GATEWAYS(1, Effect.UNCERTAIN_PAYOUTS),
     KILL_ALL_SITES(1, Effect.UNCERTAIN_PAYOUTS),
     SHORT_PAUSE(2, Effect.NONE),
     PARTITION_REGIONS(1, Effect.NONE),
@@ -138,6 +139,16 @@ public enum Fault {
             case PAUSE_SITE -> failSite(injection, site -> injection.pause(injection.getSiteProcesses(site)));
             case KILL_SITE -> failSite(injection, site -> injection.kill(injection.getSiteProcesses(site)));
             case DESTROY_SITE -> failSite(injection, site -> injection.destroy(injection.getSiteProcesses(site)));
+            case DESTROY_SITE_WITHOUT_GATEWAYS ->
+                failSite(injection, site -> {
+                    injection.terminate(
+                            injection.getProcesses(process -> process.kind().equals(ClusterProcess.GATEWAY)));
+                    injection.destroy(injection.getSiteProcesses(site));
+                    // A reconciliation may wait for a source of receipts, so the gateways return before the failover
+                    // must end.
+                    injection.sleepBetween(4000, 6000);
+                    injection.repair();
+                });
             case DESTROY_SITE_AND_RESUBMIT -> destroySiteAndResubmit(injection);
             case OLD_DISK_AND_KILL_PRIMARY -> restoreOldDisk(injection);
             case OVERLAPPING_FAULTS -> overlapFaults(injection);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.ApiClient;
@@ -191,8 +192,13 @@ final class Injection {
         }
     }
 
-    void waitForRedundancy() {
+    /** Also waits for the coordinators' quorum, so that the next fault stays within the assumptions. */
+    @CanIgnoreReturnValue
+    List<Shard> waitForRedundancy() {
+        operator.waitForRedundancy();
+        cluster.awaitReady();
         shards = operator.waitForRedundancy();
+        return shards;
     }
 
     void stallReplication(ReplicationScope scope) {

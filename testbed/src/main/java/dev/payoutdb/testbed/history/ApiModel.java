@@ -90,7 +90,7 @@ public final class ApiModel {
     public record Problem(
             int status, @Nullable String code, @Nullable String outcome) {
         public boolean isNotFound() {
-            return status == 404 || (code != null && code.endsWith("not_found"));
+            return "not_found".equals(code);
         }
     }
 

@@ -63,7 +63,9 @@ final class RetryingHttpClient {
                         createRequest(method, urls.get(index).resolve(path), body),
                         HttpResponse.BodyHandlers.ofByteArray());
                 int status = response.statusCode();
-                if (status == 200 || status == 404 || (status == 409 && body != null)) {
+                if (status == 200
+                        || (status == 404 && isNotFound(response.body()))
+                        || (status == 409 && body != null)) {
                     return status == 200 ? parseBody(path, response.body(), type) : Optional.empty();
                 }
                 String failure =
@@ -93,6 +95,11 @@ final class RetryingHttpClient {
                     .method(method, HttpRequest.BodyPublishers.ofByteArray(ApiModel.JSON.writeValueAsBytes(body)));
         }
         return request.build();
+    }
+
+    /** A 404 for an unknown path is not an answer. */
+    private static boolean isNotFound(byte[] body) throws IOException {
+        return ApiModel.JSON.readValue(body, ApiModel.Problem.class).isNotFound();
     }
 
     private static <T> Optional<T> parseBody(String path, byte[] body, JavaType type) {

@@ -98,8 +98,10 @@ final class ReadOperation {
                 query.budgetMs(),
                 session.isRecorded() ? reply.getServedBy().intern() : reply.getServedBy());
         session.acceptReply(reply);
-        Problem problem =
-                reply.isSuccess() || reply.getStatus() == 404 ? recordAnswer(reply, exchange) : reply.parseProblem();
+        Problem problem = reply.isSuccess()
+                        || (reply.getStatus() == 404 && reply.parseProblem().isNotFound())
+                ? recordAnswer(reply, exchange)
+                : reply.parseProblem();
         if (problem == null) {
             countAnswer(exchange);
         } else if (traffic.recordProblem(problem, formatUri())
