@@ -85,9 +85,7 @@ class ClusterCommandsIT {
         try {
             await().atMost(TIMEOUT)
                     .until(() -> Files.exists(directory.resolve(ClusterFile.FILE_NAME))
-                            && readProcesses().stream()
-                                    .filter(process -> process.shard() == null)
-                                    .allMatch(ClusterProcess::isRunning));
+                            && readProcesses().stream().allMatch(ClusterProcess::isRunning));
             children = command.children().toList();
         } finally {
             if (forcibly) {

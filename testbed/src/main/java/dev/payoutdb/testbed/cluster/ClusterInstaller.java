@@ -11,6 +11,7 @@ import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.process.Formatter;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.testbed.json.JsonFiles;
+import dev.payoutdb.testbed.provider.ProviderSettings;
 import dev.payoutdb.testbed.proxy.NetworkFaults;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the configuration, secrets and cluster.json of a stopped cluster, and formats the disks of a new one. */
 final class ClusterInstaller {
-    private static final int DEFAULT_MAX_PAYOUTS_PER_REQUEST = 1_000;
 
     private final ClusterDirectory directory;
     private final ClusterSpec spec;
@@ -72,11 +72,12 @@ final class ClusterInstaller {
     }
 
     private TopologyFile createTopology() {
+        ProviderSettings limits = ProviderSettings.DEFAULTS.merge(spec.formatProviderSettings());
         // The gateways keep to the limits that the simulated provider enforces.
         ProviderConfig provider = new ProviderConfig(
                 Objects.requireNonNullElse(spec.providerUrl(), formatUrl(layout.getProviderAddress())),
-                getProviderLimit("max_payouts_per_request", DEFAULT_MAX_PAYOUTS_PER_REQUEST),
-                getProviderLimit("max_requests_per_second", 0));
+                limits.maxPayoutsPerRequest(),
+                limits.maxRequestsPerSecond());
         return new TopologyFile(
                 spec.clusterId(),
                 spec.manualSignOff() ? SignOffPolicy.MANUAL : SignOffPolicy.AUTO,
@@ -85,11 +86,6 @@ final class ClusterInstaller {
                 provider,
                 "../secrets",
                 layout.getProcesses());
-    }
-
-    private int getProviderLimit(String name, int defaultValue) {
-        String value = spec.providerSettings().get(name);
-        return value == null ? defaultValue : Integer.parseInt(value);
     }
 
     private void formatDisks(TopologyFile topology) throws IOException {

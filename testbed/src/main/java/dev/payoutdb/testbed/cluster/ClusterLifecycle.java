@@ -2,11 +2,13 @@ package dev.payoutdb.testbed.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.testbed.cluster.OsProcess.Signal;
 import dev.payoutdb.testbed.proxy.NetworkFaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +17,19 @@ import org.jspecify.annotations.Nullable;
 /** Starts a whole cluster, and stops it in order. */
 final class ClusterLifecycle {
     private static final int MAX_PORT = 65_535;
+
+    /** Hundreds of JVMs that start at once time out each other's handshakes. See journal/local-cluster.md. */
+    private static final int START_BATCH_SIZE = 32;
+
+    /** Routers are last, because each of their loops dials every node until it answers. */
+    private static final List<String> START_ORDER = List.of(
+            ClusterProcess.PROXY,
+            ClusterProcess.PROVIDER,
+            ClusterProcess.COORDINATOR,
+            ClusterProcess.WITNESS,
+            ClusterProcess.GATEWAY,
+            ClusterProcess.NODE,
+            ClusterProcess.ROUTER);
 
     /** Routers stop taking payouts first. Gateways then drain, which needs the nodes, the witnesses and the provider. */
     private static final List<List<String>> STOP_ORDER = List.of(
@@ -39,10 +54,9 @@ final class ClusterLifecycle {
     void start(ClusterOptions options) {
         try {
             // Under the lock, so that a concurrent start of the same directory finds the processes and is refused.
-            List<String> names = directory.callLocked(() -> launchProcesses(options));
-            supervisor.awaitHealthy(names);
+            ClusterFile file = directory.callLocked(() -> startProcesses(options));
             options.progressListener.accept("Waiting until every shard serves from east");
-            new ClusterReadiness(directory.readClusterFile(), true).awaitReady();
+            new ClusterReadiness(file, true).awaitReady();
         } catch (RuntimeException exception) {
             if (watchdog != null) {
                 supervisor.abort();
@@ -70,7 +84,7 @@ final class ClusterLifecycle {
         releaseOwnership();
     }
 
-    private List<String> launchProcesses(ClusterOptions options) {
+    private ClusterFile startProcesses(ClusterOptions options) {
         if (directory.hasClusterFile()) {
             stopLeftoverProcesses();
         }
@@ -81,10 +95,19 @@ final class ClusterLifecycle {
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot set up the cluster in " + directory.getRoot(), exception);
         }
-        List<String> names = directory.readClusterFile().getProcessNames(_ -> true);
-        options.progressListener.accept("Starting %d processes".formatted(names.size()));
-        supervisor.launch(names);
-        return names;
+        List<String> names = directory.readClusterFile().processes().stream()
+                .sorted(Comparator.comparingInt(process -> START_ORDER.indexOf(process.kind())))
+                .map(ClusterProcess::name)
+                .toList();
+        int launchedCount = 0;
+        for (List<String> batch : Lists.partition(names, START_BATCH_SIZE)) {
+            options.progressListener.accept("Starting processes %d to %d of %d"
+                    .formatted(launchedCount + 1, launchedCount + batch.size(), names.size()));
+            launchedCount += batch.size();
+            supervisor.launch(batch);
+            supervisor.awaitHealthy(batch);
+        }
+        return directory.readClusterFile();
     }
 
     /** The proxy and the provider outlive the loss of every site. If anything else runs, the cluster is up. */

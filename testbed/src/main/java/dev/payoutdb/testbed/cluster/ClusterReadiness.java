@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** Waits, through the routers' API, until a cluster can serve and can survive its next fault. */
 final class ClusterReadiness {
-    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final List<String> WRITABLE_STATES = List.of("serving", "awaiting_sign_off");
     private static final List<String> SETTLED_ROLES = List.of("primary", "standby", "replica");

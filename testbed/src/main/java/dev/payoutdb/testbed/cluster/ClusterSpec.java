@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,13 @@ record ClusterSpec(
                 mergeMaps(providerSettings, options.providerSettings),
                 mergeMaps(cpuLists, options.cpuLists),
                 mergeMaps(jvmOptions, options.jvmOptions));
+    }
+
+    /** Returns a JSON object, in which every value is a number. */
+    String formatProviderSettings() {
+        return providerSettings.entrySet().stream()
+                .map(setting -> "\"%s\":%s".formatted(setting.getKey(), setting.getValue()))
+                .collect(Collectors.joining(",", "{", "}"));
     }
 
     ClusterSpec withBasePort(int newBasePort) {

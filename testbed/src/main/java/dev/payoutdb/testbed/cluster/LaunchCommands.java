@@ -98,7 +98,7 @@ final class LaunchCommands {
                         "--token-file",
                         directory.getProviderTokenFile().toString(),
                         "--settings",
-                        formatProviderSettings());
+                        spec.formatProviderSettings());
             case ClusterProcess.COORDINATOR ->
                 getProductArguments(process, directory.getCoordinatorTopologyFile(process.name()));
             default -> getProductArguments(process, directory.getTopologyFile());
@@ -114,13 +114,6 @@ final class LaunchCommands {
                 process.name(),
                 "--data-directory",
                 process.dataDirectory().toString());
-    }
-
-    /** Every value is a JSON number. */
-    private String formatProviderSettings() {
-        return spec.providerSettings().entrySet().stream()
-                .map(setting -> "\"%s\":%s".formatted(setting.getKey(), setting.getValue()))
-                .collect(Collectors.joining(",", "{", "}"));
     }
 
     /** In a session of its own, a process gets neither the terminal's Ctrl-C nor its hangup. */

@@ -19,7 +19,7 @@ final class ProcessSupervisor {
     private static final Duration HEALTH_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
     private static final int LOG_TAIL_BYTES = 6_000;
-    private static final int LOG_TAIL_LINES = 15;
+    private static final int LOG_TAIL_LINES = 30;
 
     private final ClusterDirectory directory;
     private volatile boolean launchesRefused;
