@@ -115,7 +115,12 @@ public final class Benchmark {
         LoadResult result = load.stop();
         addEfficiency(measurements, result.summarize((int) options.warmUp().toSeconds(), endSecond), usage);
         if (options.outputDirectory() != null) {
-            new SavedRun(generator.getHistory(), result, (int) options.warmUp().toSeconds(), endSecond)
+            new SavedRun(
+                            generator.getHistory(),
+                            result,
+                            startMicros,
+                            (int) options.warmUp().toSeconds(),
+                            endSecond)
                     .write(options.outputDirectory());
         }
         log.accept("Checking %,d payouts".formatted(generator.getHistory().getPayoutCount()));

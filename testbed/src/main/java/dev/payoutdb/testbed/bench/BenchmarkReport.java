@@ -21,9 +21,18 @@ public record BenchmarkReport(
         List<FailoverTiming> failovers,
         Map<String, ResourceMeter.Usage> resources,
         Verdict verdict) {
+    private static final double MAX_SCHEDULING_P99_MS = 100;
+
     /** Returns whether the figures count: every promise was kept, and nothing was left that could be settled. */
     public boolean isPassed() {
         return verdict.isPassed() && verdict.isSettled();
+    }
+
+    /** Returns whether the generator kept to its schedule and sent every request. */
+    public boolean isLoadOffered() {
+        return phases.values().stream()
+                .allMatch(summary -> summary.getCount(Metric.REQUESTS_DROPPED) == 0
+                        && summary.getLatency(Latency.SCHEDULING).p99Ms() <= MAX_SCHEDULING_P99_MS);
     }
 
     public String format() {
@@ -56,6 +65,10 @@ public record BenchmarkReport(
         figures.forEach((name, value) -> text.append("%-32s %,12.1f%n".formatted(name, value)));
         return text.append(System.lineSeparator())
                 .append(verdict.format())
+                .append(
+                        isLoadOffered()
+                                ? ""
+                                : "WARNING: the load was not offered in full; see the generator lines.%n".formatted())
                 .append(isPassed() ? "" : "FAILED: these figures do not count.%n".formatted())
                 .toString();
     }

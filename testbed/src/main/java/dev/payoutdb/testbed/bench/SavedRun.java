@@ -17,18 +17,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * One generator's output, from which a run is checked again, merged with other generators' or continued.
  *
+ * @param startMicros the end of the warm-up, on the history's clock
  * @param startSecond the first measured second of {@code result}, after the warm-up
  */
-public record SavedRun(History history, LoadResult result, int startSecond, int endSecond) {
+public record SavedRun(History history, LoadResult result, long startMicros, int startSecond, int endSecond) {
     private static final String HISTORY_FILE = "history.bin";
     private static final String LOAD_FILE = "load.json";
 
-    private record LoadFile(LoadResult result, int startSecond, int endSecond) {}
+    private record LoadFile(LoadResult result, long startMicros, int startSecond, int endSecond) {}
 
     public static SavedRun read(Path directory) throws IOException {
         LoadFile load = ApiModel.JSON.readValue(directory.resolve(LOAD_FILE).toFile(), LoadFile.class);
         return new SavedRun(
-                History.read(directory.resolve(HISTORY_FILE)), load.result(), load.startSecond(), load.endSecond());
+                History.read(directory.resolve(HISTORY_FILE)),
+                load.result(),
+                load.startMicros(),
+                load.startSecond(),
+                load.endSecond());
     }
 
     /** Merges the loads of {@code runs}, and checks their histories together. */
@@ -41,7 +46,9 @@ public record SavedRun(History history, LoadResult result, int startSecond, int 
             merged.writeCsv(csvFile);
         }
         Verdict verdict = new HistoryChecker(endpoints)
-                .check(runs.stream().map(SavedRun::history).toList(), options);
+                .check(
+                        runs.stream().map(SavedRun::history).toList(),
+                        options.withLatencyStartMicros(runs.getFirst().startMicros()));
         return new BenchmarkReport(
                 Map.of(
                         "merged",
@@ -56,7 +63,8 @@ public record SavedRun(History history, LoadResult result, int startSecond, int 
     void write(Path directory) throws IOException {
         Files.createDirectories(directory);
         history.write(directory.resolve(HISTORY_FILE));
-        ApiModel.JSON.writeValue(directory.resolve(LOAD_FILE).toFile(), new LoadFile(result, startSecond, endSecond));
+        ApiModel.JSON.writeValue(
+                directory.resolve(LOAD_FILE).toFile(), new LoadFile(result, startMicros, startSecond, endSecond));
         result.writeCsv(directory.resolve("series.csv"));
     }
 }

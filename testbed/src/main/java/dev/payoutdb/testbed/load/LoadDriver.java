@@ -19,7 +19,10 @@ import java.util.stream.IntStream;
 final class LoadDriver {
     private static final long MIN_TIMER_MICROS = 100;
     private static final long MAX_TIMER_MICROS = 100_000;
-    private static final int MAX_ARRIVALS_PER_TURN = 2000;
+
+    /** A stream of arrivals that is behind schedule yields after this time, so that replies and other streams run. */
+    private static final long MAX_TURN_MICROS = 2000;
+
     private static final int MAX_IN_FLIGHT_PER_KIND = 10_000;
     private static final AtomicLong NEXT_SESSION_ID = new AtomicLong(System.currentTimeMillis() << 20);
 
@@ -93,7 +96,7 @@ final class LoadDriver {
     private void runArrivals(double offsetMicros, long startMicros, double ratePerSecond, LongConsumer action) {
         long nowMicros = history.getTimeMicros();
         double nextOffsetMicros = offsetMicros;
-        for (int count = 0; count < MAX_ARRIVALS_PER_TURN; count++) {
+        do {
             long scheduledMicros = startMicros + (long) nextOffsetMicros;
             if (ended || scheduledMicros >= endMicros) {
                 return;
@@ -104,7 +107,7 @@ final class LoadDriver {
             statistics.recordLatency(Latency.SCHEDULING, nowMicros - scheduledMicros, 1);
             action.accept(scheduledMicros);
             nextOffsetMicros += traffic.random().nextExponential() * 1e6 / ratePerSecond;
-        }
+        } while (history.getTimeMicros() - nowMicros < MAX_TURN_MICROS);
         double resumedOffsetMicros = nextOffsetMicros;
         long delayMicros = startMicros + (long) nextOffsetMicros - history.getTimeMicros();
         traffic.worker()
