@@ -275,6 +275,13 @@
   </build>
 
   <profiles>
+    <!-- The comparison with PostgreSQL. It is not part of the product or of CI. -->
+    <profile>
+      <id>postgres-benchmark</id>
+      <modules>
+        <module>benchmarks/postgres</module>
+      </modules>
+    </profile>
     <!-- Spotless and Error Prone on all code, and NullAway on the source. Warnings are errors. -->
     <profile>
       <id>lint</id>
