@@ -163,6 +163,13 @@ public final class History {
         return payouts;
     }
 
+    /** Makes room for the reads of a run that continues this history, whose earlier reads were already checked. */
+    public void discardObservations() {
+        synchronized (observations) {
+            observations.clear();
+        }
+    }
+
     List<Observation> getObservations() {
         synchronized (observations) {
             return List.copyOf(observations);
