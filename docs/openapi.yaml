@@ -560,7 +560,9 @@ components:
     SessionToken:
       name: Session-Token
       in: header
-      description: The header of the session's last reply. The answer is at least as new as all that the token covers.
+      description: >-
+        The header of the session's last reply. The answer is at least as new as all that the token covers. The lists
+        and ledgers for operators come from the primaries, and never report `token_lost`.
       schema: {type: string}
     MaxStaleness:
       name: max_staleness_ms
@@ -649,9 +651,9 @@ components:
       additionalProperties: false
       required: [routing_number, account_number, holder_name]
       properties:
-        routing_number: {type: string}
-        account_number: {type: string, description: 'Masked in replies, as in `****6789`.'}
-        holder_name: {type: string}
+        routing_number: {type: string, minLength: 1, maxLength: 64}
+        account_number: {type: string, minLength: 1, maxLength: 64, description: 'Masked in replies, as in `****6789`.'}
+        holder_name: {type: string, minLength: 1, maxLength: 255}
     PayoutRequest:
       description: Two requests are the same when all fields are equal. Null is the same as absent.
       type: object
@@ -663,8 +665,12 @@ components:
         amount_minor: {$ref: '#/components/schemas/AmountMinor'}
         currency: {$ref: '#/components/schemas/Currency'}
         destination: {$ref: '#/components/schemas/Destination'}
-        reference: {type: [string, 'null']}
-        metadata: {type: [object, 'null'], additionalProperties: {type: string}}
+        reference: {type: [string, 'null'], maxLength: 500}
+        metadata:
+          type: [object, 'null']
+          maxProperties: 50
+          propertyNames: {minLength: 1, maxLength: 64}
+          additionalProperties: {type: [string, 'null'], maxLength: 500}
         replaces:
           type: [string, 'null']
           description: The key of a cancelled payout of the same account, which can be replaced once.

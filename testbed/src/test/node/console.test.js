@@ -11,7 +11,13 @@ const MARKUP_KEY = '<img src=x onerror=alert(1)>';
 
 const browser = await chromium.launch({
   executablePath: CHROMIUM,
-  args: ['--disable-gpu', '--disable-quic', '--disable-background-networking', '--disable-component-update', '--disable-sync'],
+  args: [
+    '--disable-gpu',
+    '--disable-quic',
+    '--disable-background-networking',
+    '--disable-component-update',
+    '--disable-sync',
+  ],
 });
 after(() => browser.close());
 
@@ -19,13 +25,20 @@ const page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
 const defects = [];
 page.on('pageerror', (error) => defects.push(error.stack));
 page.on('dialog', (dialog) => defects.push(`A script opened a dialog: ${dialog.message()}`));
-page.on('console', (message) => /Content Security Policy|TrustedHTML/.test(message.text()) && defects.push(message.text()));
-page.on('request', (request) => request.url().includes(PAYOUTDB_URL) || defects.push(`Outside request: ${request.url()}`));
+page.on(
+  'console',
+  (message) => /Content Security Policy|TrustedHTML/.test(message.text()) && defects.push(message.text()),
+);
+page.on(
+  'request',
+  (request) => request.url().includes(PAYOUTDB_URL) || defects.push(`Outside request: ${request.url()}`),
+);
 
 const dialog = page.getByRole('dialog');
 const entryRows = page.locator('.payouts[aria-busy=false] tbody tr');
 const getButton = (name, scope = page) => scope.getByRole('button', { name, exact: true });
-const saveScreenshot = (name, fullPage = true) => page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
+const saveScreenshot = (name, fullPage = true) =>
+  page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
 
 function waitForTile(label, value) {
   const tile = page.locator('.tile').filter({ has: page.getByText(label, { exact: true }) });

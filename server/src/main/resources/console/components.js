@@ -48,14 +48,19 @@ export function createTile(label, value, tone, ...details) {
 
 /** Creates a table. A heading that starts with `>` is aligned right. */
 export function createTable(headings, rows) {
-  const headingCells = headings.map((text) => (text.startsWith('>') ? html('th.number', text.slice(1)) : html('th', text)));
+  const headingCells = headings.map((text) =>
+    text.startsWith('>') ? html('th.number', text.slice(1)) : html('th', text),
+  );
   return html('div.table-frame', html('table', html('thead', html('tr', headingCells)), html('tbody', rows)));
 }
 
 /** Creates a list of `[term, description]` pairs, without those whose description is absent. */
 export function createFacts(pairs) {
   const present = pairs.filter(([, description]) => description != null && description !== false);
-  return html('dl.facts', present.map(([term, description]) => [html('dt', term), html('dd', description)]));
+  return html(
+    'dl.facts',
+    present.map(([term, description]) => [html('dt', term), html('dd', description)]),
+  );
 }
 
 export function createNotice({ tone, title, text, action }) {

@@ -29,7 +29,10 @@ const CSV_COLUMNS = {
 const FORMATS = {
   csv: {
     header: `${BYTE_ORDER_MARK}${Object.keys(CSV_COLUMNS).join(',')}\r\n`,
-    formatRow: (payout) => `${Object.values(CSV_COLUMNS).map((formatCell) => formatCell(payout)).join(',')}\r\n`,
+    formatRow: (payout) =>
+      `${Object.values(CSV_COLUMNS)
+        .map((formatCell) => formatCell(payout))
+        .join(',')}\r\n`,
   },
   jsonl: { header: '', formatRow: (payout) => `${JSON.stringify(payout)}\n` },
 };

@@ -2,13 +2,29 @@
 
 import { iteratePages } from './api.js';
 import {
-  createAmounts, createBadge, createCard, createEmptyState, createFacts, createNotice, createTable, createTile, createUserText,
+  createAmounts,
+  createBadge,
+  createCard,
+  createEmptyState,
+  createFacts,
+  createNotice,
+  createTable,
+  createTile,
+  createUserText,
 } from './components.js';
 import { createCloseButton, openDialog } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { exportPayouts } from './export.js';
 import {
-  capitalize, formatAmounts, formatCount, formatDateTime, formatDuration, formatLabel, formatNoun, formatShards, formatTimeOfDay,
+  capitalize,
+  formatAmounts,
+  formatCount,
+  formatDateTime,
+  formatDuration,
+  formatLabel,
+  formatNoun,
+  formatShards,
+  formatTimeOfDay,
 } from './format.js';
 import { countPayouts, filterTotals, getLedgerState, STATES, STATUSES } from './incident-model.js';
 import { listSteps } from './incident-steps.js';
@@ -34,7 +50,11 @@ function createHeading(incident) {
     html('h1', `${capitalize(formatLabel(incident.cause))} of ${formatShards(incident.shards)}`),
     createBadge(incident.state),
     !incident.complete && createBadge('incomplete'),
-    html('span.muted', formatDateTime(incident.startTime), requester && [` · ${requester.actor}: `, createUserText(requester.reason)]),
+    html(
+      'span.muted',
+      formatDateTime(incident.startTime),
+      requester && [` · ${requester.actor}: `, createUserText(requester.reason)],
+    ),
   );
 }
 
@@ -45,11 +65,22 @@ function createTiles({ totals, complete }) {
   };
   const selectState = (state) => filterTotals(totals, { state });
   const [unresolved, sendable] = [true, false].map((isUnresolved) =>
-    selectState('pending').filter((total) => (total.status === 'unresolved') === isUnresolved));
+    selectState('pending').filter((total) => (total.status === 'unresolved') === isUnresolved),
+  );
   return html(
     'div.tiles',
-    createTotalTile('Lost in the gap', totals, 'neutral', complete ? 'Never reached the new primary' : 'At least: the ledger is incomplete'),
-    createTotalTile('Reached the bank', [...selectState('paid'), ...selectState('declined')], 'good', 'Paid or declined'),
+    createTotalTile(
+      'Lost in the gap',
+      totals,
+      'neutral',
+      complete ? 'Never reached the new primary' : 'At least: the ledger is incomplete',
+    ),
+    createTotalTile(
+      'Reached the bank',
+      [...selectState('paid'), ...selectState('declined')],
+      'good',
+      'Paid or declined',
+    ),
     createTotalTile('To be sent', sendable, 'info', 'Unsent; paid once signed off'),
     createTotalTile('To be resubmitted', unresolved, 'warning', 'Unsent, and their request is lost'),
     createTotalTile('Uncertain', selectState('uncertain'), 'danger', 'May have reached the bank'),
@@ -59,44 +90,65 @@ function createTiles({ totals, complete }) {
 /** Each step shows the time at which the last ledger completed it. */
 function createTimeline({ ledgers, startTime }) {
   const rows = TIMELINE_STEPS.map(([field, label]) => {
-    const timesMs = ledgers.map((ledger) => ledger[field] ?? ledger.timeline[field]).filter(Boolean).map(Date.parse);
+    const timesMs = ledgers
+      .map((ledger) => ledger[field] ?? ledger.timeline[field])
+      .filter(Boolean)
+      .map(Date.parse);
     if (PENDING_STEP_FIELDS.includes(field) && timesMs.length < ledgers.length) {
-      return html('li.waiting', html('span', label), html('span', `${timesMs.length} of ${formatNoun(ledgers.length, 'ledger')}`));
+      return html(
+        'li.waiting',
+        html('span', label),
+        html('span', `${timesMs.length} of ${formatNoun(ledgers.length, 'ledger')}`),
+      );
     }
     const timeMs = Math.max(...timesMs);
-    return timesMs.length > 0 && html(
-      'li',
-      html('span', label),
-      html('span.muted', formatTimeOfDay(timeMs)),
-      html('span.offset', `+${formatDuration(Math.max(0, timeMs - Date.parse(startTime)))}`),
+    return (
+      timesMs.length > 0 &&
+      html(
+        'li',
+        html('span', label),
+        html('span.muted', formatTimeOfDay(timeMs)),
+        html('span.offset', `+${formatDuration(Math.max(0, timeMs - Date.parse(startTime)))}`),
+      )
     );
   });
   return createCard('Timeline', ledgers.length > 1 ? 'UTC, the slowest shard' : 'UTC', html('ol.timeline', rows));
 }
 
 function createBreakdown({ totals }, showEntries) {
-  const states = STATES.filter((state) => !['declined', 'cancelled'].includes(state) || countPayouts(totals, { state }) > 0);
+  const states = STATES.filter(
+    (state) => !['declined', 'cancelled'].includes(state) || countPayouts(totals, { state }) > 0,
+  );
   const createCell = (filter) => {
     const selected = filterTotals(totals, filter);
     if (selected.length === 0) return html('td.number.muted', '–');
     const button = html('button.link', { onclick: () => showEntries(filter) }, formatCount(countPayouts(selected)));
     return html('td.number', button, createAmounts(selected));
   };
-  const rows = [...STATUSES, undefined].map((status) => html(
-    status ? 'tr' : 'tr.total',
-    html('th', { scope: 'row' }, status ? createBadge(status) : 'All'),
-    [...states, undefined].map((state) => createCell({ status, state })),
-  ));
-  return createCard('Gap status by bank state', null, createTable(['', ...[...states, 'all'].map((state) => `>${state}`)], rows));
+  const rows = [...STATUSES, undefined].map((status) =>
+    html(
+      status ? 'tr' : 'tr.total',
+      html('th', { scope: 'row' }, status ? createBadge(status) : 'All'),
+      [...states, undefined].map((state) => createCell({ status, state })),
+    ),
+  );
+  return createCard(
+    'Gap status by bank state',
+    null,
+    createTable(['', ...[...states, 'all'].map((state) => `>${state}`)], rows),
+  );
 }
 
 function describeSignOff(ledger) {
   if (!ledger.signed_off) return ledger.sign_off_blockers.join(' ');
-  return ledger.signed_off_by ? [`${ledger.signed_off_by.actor}: `, createUserText(ledger.signed_off_by.reason)] : 'automatically';
+  return ledger.signed_off_by
+    ? [`${ledger.signed_off_by.actor}: `, createUserText(ledger.signed_off_by.reason)]
+    : 'automatically';
 }
 
 function openLedgerDialog(ledger) {
-  const describeTotal = (total) => html('div', `${formatCount(total.count)} ${total.status} and ${total.state}: ${formatAmounts([total])}`);
+  const describeTotal = (total) =>
+    html('div', `${formatCount(total.count)} ${total.status} and ${total.state}: ${formatAmounts([total])}`);
   const describeContradiction = ({ idempotency_key, source, explanation }) =>
     html('div', createUserText(idempotency_key), ` (${source}): `, createUserText(explanation));
   openDialog(
@@ -114,19 +166,24 @@ function openLedgerDialog(ledger) {
 }
 
 function createLedgerCard({ ledgers }) {
-  const rows = ledgers.map((ledger) => html(
-    'tr',
-    html('th.code', { scope: 'row' }, ledger.id),
-    html('td.code', `${ledger.old_primary ?? '–'} → ${ledger.new_primary}`),
-    html('td.number', `(${formatCount(ledger.replay_position)}, ${formatCount(ledger.end_position)}]`),
-    html('td.number', formatCount(countPayouts(ledger.totals))),
-    html('td', `${ledger.sources.checked.length} checked, ${ledger.sources.unreachable.length} unreachable`),
-    html('td', ledger.comparison
-      ? `${formatNoun(ledger.comparison.mismatch_count, 'mismatch', 'mismatches')} in ${formatCount(ledger.comparison.receipt_count)}`
-      : html('span.muted', 'not yet')),
-    html('td.wrapped', createBadge(getLedgerState(ledger)), html('span.muted', describeSignOff(ledger))),
-    html('td.number', html('button.link', { onclick: () => openLedgerDialog(ledger) }, 'Details')),
-  ));
+  const rows = ledgers.map((ledger) =>
+    html(
+      'tr',
+      html('th.code', { scope: 'row' }, ledger.id),
+      html('td.code', `${ledger.old_primary ?? '–'} → ${ledger.new_primary}`),
+      html('td.number', `(${formatCount(ledger.replay_position)}, ${formatCount(ledger.end_position)}]`),
+      html('td.number', formatCount(countPayouts(ledger.totals))),
+      html('td', `${ledger.sources.checked.length} checked, ${ledger.sources.unreachable.length} unreachable`),
+      html(
+        'td',
+        ledger.comparison
+          ? `${formatNoun(ledger.comparison.mismatch_count, 'mismatch', 'mismatches')} in ${formatCount(ledger.comparison.receipt_count)}`
+          : html('span.muted', 'not yet'),
+      ),
+      html('td.wrapped', createBadge(getLedgerState(ledger)), html('span.muted', describeSignOff(ledger))),
+      html('td.number', html('button.link', { onclick: () => openLedgerDialog(ledger) }, 'Details')),
+    ),
+  );
   const headings = ['Ledger', 'Primary', '>Log positions', '>Payouts', 'Sources', 'Bank comparison', 'Sign-off', ''];
   return createCard('Ledgers', null, createTable(headings, rows));
 }
@@ -140,12 +197,13 @@ async function* iterateEntries(incident, filter, limit) {
 
 function createEntriesCard(getIncident) {
   const table = new PayoutTable();
-  const createSelect = (label, values) => html(
-    'select',
-    { 'aria-label': label, onchange: () => applyFilter() },
-    html('option', { value: '' }, `${label}: any`),
-    values.map((value) => html('option', { value }, capitalize(value))),
-  );
+  const createSelect = (label, values) =>
+    html(
+      'select',
+      { 'aria-label': label, onchange: () => applyFilter() },
+      html('option', { value: '' }, `${label}: any`),
+      values.map((value) => html('option', { value }, capitalize(value))),
+    );
   const statusSelect = createSelect('Gap status', STATUSES);
   const stateSelect = createSelect('Bank state', STATES);
   const getFilter = () => ({ status: statusSelect.value, state: stateSelect.value });
@@ -160,7 +218,12 @@ function createEntriesCard(getIncident) {
   function exportEntries(extension) {
     const [incident, filter] = [getIncident(), getFilter()];
     const name = [incident.id, filter.status, filter.state].filter(Boolean).join('-');
-    exportPayouts(iterateEntries(incident, filter, EXPORT_PAGE_SIZE), countPayouts(incident.totals, filter), name, extension);
+    exportPayouts(
+      iterateEntries(incident, filter, EXPORT_PAGE_SIZE),
+      countPayouts(incident.totals, filter),
+      name,
+      extension,
+    );
   }
   const toolbar = html(
     'div.toolbar',
@@ -190,7 +253,10 @@ export function mountIncidentPage(container, ledgerId) {
     // While the ledger's shard is unavailable, the page keeps the last known state under a banner.
     incident = store.incidents?.find(({ ledgers }) => ledgers.some(({ id }) => id === ledgerId)) ?? incident;
     if (!incident) {
-      return updateChildren(summary, createEmptyState(store.incidents ? 'No available shard has this ledger.' : 'Loading…'));
+      return updateChildren(
+        summary,
+        createEmptyState(store.incidents ? 'No available shard has this ledger.' : 'Loading…'),
+      );
     }
     if (!entries) {
       entries = createEntriesCard(() => incident);
@@ -200,7 +266,11 @@ export function mountIncidentPage(container, ledgerId) {
       summary,
       createHeading(incident),
       createTiles(incident),
-      createCard('What to do next', null, html('ol.notices.steps', listSteps(incident, entries.showEntries).map(createNotice))),
+      createCard(
+        'What to do next',
+        null,
+        html('ol.notices.steps', listSteps(incident, entries.showEntries).map(createNotice)),
+      ),
       html('div.columns', createBreakdown(incident, entries.showEntries), createTimeline(incident)),
       createLedgerCard(incident),
     );

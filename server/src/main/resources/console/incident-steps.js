@@ -11,27 +11,39 @@ import { isOperator, store } from './store.js';
 /** Creates a button that performs `action` on every one of `ledgers`, and reports each failure. */
 function createLedgerButton(ledgers, action, label, ...description) {
   async function submit({ reason }) {
-    const results = await Promise.allSettled(ledgers.map(({ id }) => postJson(`/v1/gap-ledgers/${id}/${action}`, { reason })));
-    const failures = results.flatMap((result, index) => (result.reason ? [`${ledgers[index].id}: ${result.reason.message}`] : []));
+    const results = await Promise.allSettled(
+      ledgers.map(({ id }) => postJson(`/v1/gap-ledgers/${id}/${action}`, { reason })),
+    );
+    const failures = results.flatMap((result, index) =>
+      result.reason ? [`${ledgers[index].id}: ${result.reason.message}`] : [],
+    );
     if (failures.length > 0) throw new Error(failures.join('\n'));
   }
   const title = `${label}: ${ledgers.length === 1 ? `ledger ${ledgers[0].id}` : formatNoun(ledgers.length, 'ledger')}`;
   const openDialog = () => openActionDialog({ title, description, submitLabel: label, submit });
-  return html('button.primary', { disabled: !isOperator(), title: !isOperator() && 'Needs an operator credential', onclick: openDialog }, label);
+  return html(
+    'button.primary',
+    { disabled: !isOperator(), title: !isOperator() && 'Needs an operator credential', onclick: openDialog },
+    label,
+  );
 }
 
 function* listBlockerSteps(openLedgers) {
   const unfenced = openLedgers.filter((ledger) => ledger.forced && !ledger.forced.fence_confirmed_by);
   if (unfenced.length > 0) {
-    const text = 'Stop the old gateways or revoke their bank credentials, and have the bank confirm that it holds no '
-      + 'unprocessed request from them. A false confirmation can cause a double payment.';
+    const text =
+      'Stop the old gateways or revoke their bank credentials, and have the bank confirm that it holds no ' +
+      'unprocessed request from them. A false confirmation can cause a double payment.';
     const action = createLedgerButton(unfenced, 'confirm-fence', 'Confirm fence', html('p', text));
     yield { tone: 'danger', title: 'Fence the old gateways', text, action };
   }
   const contradicted = openLedgers.filter((ledger) => countOpenContradictions(ledger) > 0);
   if (contradicted.length > 0) {
-    const items = contradicted.flatMap((ledger) => ledger.contradictions).map(({ idempotency_key, source, explanation }) =>
-      html('li', html('strong', createUserText(idempotency_key)), ` (${source}): `, createUserText(explanation)));
+    const items = contradicted
+      .flatMap((ledger) => ledger.contradictions)
+      .map(({ idempotency_key, source, explanation }) =>
+        html('li', html('strong', createUserText(idempotency_key)), ` (${source}): `, createUserText(explanation)),
+      );
     yield {
       tone: 'danger',
       title: `Review ${formatNoun(sumBy(contradicted, countOpenContradictions), 'contradiction')}`,
@@ -39,8 +51,9 @@ function* listBlockerSteps(openLedgers) {
       action: createLedgerButton(contradicted, 'settle-contradictions', 'Settle', html('ul.contradictions', items)),
     };
   }
-  const waiting = openLedgers.filter((ledger) =>
-    ledger.sign_off_blockers.length > 0 && !unfenced.includes(ledger) && !contradicted.includes(ledger));
+  const waiting = openLedgers.filter(
+    (ledger) => ledger.sign_off_blockers.length > 0 && !unfenced.includes(ledger) && !contradicted.includes(ledger),
+  );
   if (waiting.length > 0) {
     const text = [...new Set(waiting.flatMap((ledger) => ledger.sign_off_blockers))].join(' ');
     yield { tone: 'warning', title: `Wait for ${formatShards(waiting.map((ledger) => ledger.shard))}`, text };
@@ -51,11 +64,13 @@ function* listSignOffSteps(incident) {
   const ready = incident.ledgers.filter((ledger) => getLedgerState(ledger) === 'awaiting_sign_off');
   if (ready.length === 0) return;
   const totals = ready.flatMap((ledger) => ledger.totals);
-  const sendCount = countPayouts(totals, { state: 'pending' }) - countPayouts(totals, { status: 'unresolved', state: 'pending' });
+  const sendCount =
+    countPayouts(totals, { state: 'pending' }) - countPayouts(totals, { status: 'unresolved', state: 'pending' });
   const shards = formatShards(ready.map((ledger) => ledger.shard));
-  const text = `Nothing goes to the bank from ${shards} until then. Sign-off resumes the outbox`
-    + `${sendCount > 0 ? `, which pays ${formatNoun(sendCount, 'payout')} of the gap proven unsent` : ''}.`
-    + ' Unresolved and uncertain payouts do not block it, and are not sent.';
+  const text =
+    `Nothing goes to the bank from ${shards} until then. Sign-off resumes the outbox` +
+    `${sendCount > 0 ? `, which pays ${formatNoun(sendCount, 'payout')} of the gap proven unsent` : ''}.` +
+    ' Unresolved and uncertain payouts do not block it, and are not sent.';
   const action = createLedgerButton(ready, 'sign-off', 'Sign off', html('p', text));
   yield { tone: 'danger', title: `Sign off ${formatNoun(ready.length, 'ledger')} to resume paying`, text, action };
 }
@@ -65,8 +80,9 @@ function* listFollowUpSteps(incident, showEntries) {
   const unresolvedFilter = { status: 'unresolved', state: 'pending' };
   const unresolvedCount = countPayouts(incident.totals, unresolvedFilter);
   if (unresolvedCount > 0) {
-    const text = 'Their bank details were lost. Run the same payroll again with the same keys: it pays these, and '
-      + 'replays the rest without paying twice.';
+    const text =
+      'Their bank details were lost. Run the same payroll again with the same keys: it pays these, and ' +
+      'replays the rest without paying twice.';
     const title = `Resubmit ${formatNoun(unresolvedCount, 'unresolved payout')}`;
     yield { tone: 'warning', title, text, action: createFilterButton(unresolvedFilter) };
   }
@@ -84,11 +100,16 @@ function* listFollowUpSteps(incident, showEntries) {
   const mismatchCount = sumBy(incident.ledgers, (ledger) => ledger.comparison?.mismatch_count);
   if (mismatchCount > 0) {
     const text = "The background comparison with the bank's receipt log found them. Run payoutdb audit to list them.";
-    yield { tone: 'danger', title: `Investigate ${formatNoun(mismatchCount, 'mismatch', 'mismatches')} with the bank`, text };
+    yield {
+      tone: 'danger',
+      title: `Investigate ${formatNoun(mismatchCount, 'mismatch', 'mismatches')} with the bank`,
+      text,
+    };
   }
   for (const ledger of incident.ledgers.filter(({ complete }) => !complete)) {
-    const text = `Acknowledged payouts after position ${formatCount(ledger.unknown_range.after_position)} that never `
-      + 'reached the bank may be missing. Resubmit every recent payroll with the same keys.';
+    const text =
+      `Acknowledged payouts after position ${formatCount(ledger.unknown_range.after_position)} that never ` +
+      'reached the bank may be missing. Resubmit every recent payroll with the same keys.';
     yield { tone: 'danger', title: `Ledger ${ledger.id} is incomplete, because its failover was forced`, text };
   }
 }
@@ -107,8 +128,9 @@ export function listSteps(incident, showEntries) {
     const action = html('a.button', { href: '#/actions' }, 'Action log');
     steps.push({ tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, text, action });
   }
-  const text = pendingCount > 0
-    ? `${formatNoun(pendingCount, 'payout')} of the gap will go to the bank with the outbox.`
-    : 'Every ledger is signed off, and every payout of the gap has a final state.';
+  const text =
+    pendingCount > 0
+      ? `${formatNoun(pendingCount, 'payout')} of the gap will go to the bank with the outbox.`
+      : 'Every ledger is signed off, and every payout of the gap has a final state.';
   return steps.length > 0 ? steps : [{ tone: 'good', title: 'Nothing to do', text }];
 }

@@ -12,16 +12,25 @@ const MAX_ACTION_ROW_COUNT = 500;
 
 export function mountIncidentListPage(container) {
   return () => {
-    const rows = store.incidents?.map((incident) => html(
-      'tr',
-      html('td', formatDateTime(incident.startTime)),
-      html('td', html('a', { href: getIncidentLink(incident) }, `${capitalize(formatLabel(incident.cause))} of ${formatShards(incident.shards)}`)),
-      html('td', createBadge(incident.state), !incident.complete && createBadge('incomplete')),
-      html('td.number', formatCount(countPayouts(incident.totals))),
-      html('td.number', createAmounts(incident.totals)),
-      html('td.number', formatCount(countPayouts(incident.totals, { status: 'unresolved' }))),
-      html('td.number', formatCount(countPayouts(incident.totals, { state: 'uncertain' }))),
-    ));
+    const rows = store.incidents?.map((incident) =>
+      html(
+        'tr',
+        html('td', formatDateTime(incident.startTime)),
+        html(
+          'td',
+          html(
+            'a',
+            { href: getIncidentLink(incident) },
+            `${capitalize(formatLabel(incident.cause))} of ${formatShards(incident.shards)}`,
+          ),
+        ),
+        html('td', createBadge(incident.state), !incident.complete && createBadge('incomplete')),
+        html('td.number', formatCount(countPayouts(incident.totals))),
+        html('td.number', createAmounts(incident.totals)),
+        html('td.number', formatCount(countPayouts(incident.totals, { status: 'unresolved' }))),
+        html('td.number', formatCount(countPayouts(incident.totals, { state: 'uncertain' }))),
+      ),
+    );
     const headings = ['Began', 'Event', 'State', '>In the gap', '>Amount', '>Unresolved', '>Uncertain'];
     const content = rows ? createTable(headings, rows) : createEmptyState('Loading…');
     updateChildren(container, createCard('Incidents', 'Every promotion, newest first', content));
@@ -37,8 +46,12 @@ export function mountUncertainPage(container) {
 
 export function mountSearchPage(container) {
   const table = new PayoutTable();
-  const form = createSearchForm((text) => text && table.show(() => searchPayouts(text), 'No payout has this key or account.'));
-  container.append(createCard('Find payouts', 'Keys and accounts are case-sensitive', html('div.toolbar', form), table.element));
+  const form = createSearchForm(
+    (text) => text && table.show(() => searchPayouts(text), 'No payout has this key or account.'),
+  );
+  container.append(
+    createCard('Find payouts', 'Keys and accounts are case-sensitive', html('div.toolbar', form), table.element),
+  );
   form.elements[0].focus();
 }
 
@@ -47,23 +60,30 @@ async function loadActionTable() {
   const rows = list.data
     .sort((first, second) => second.recorded_at.localeCompare(first.recorded_at))
     .slice(0, MAX_ACTION_ROW_COUNT)
-    .map((action) => html(
-      'tr',
-      html('td', formatDateTime(action.recorded_at)),
-      html('td', action.actor),
-      html('td', capitalize(formatLabel(action.action)), action.state && ` as ${action.state}`),
-      html('td.code.clipped', createUserText(action.idempotency_key ?? action.ledger_id ?? `shard ${action.shard}`)),
-      html('td.wrapped', createUserText(action.reason)),
-    ));
+    .map((action) =>
+      html(
+        'tr',
+        html('td', formatDateTime(action.recorded_at)),
+        html('td', action.actor),
+        html('td', capitalize(formatLabel(action.action)), action.state && ` as ${action.state}`),
+        html('td.code.clipped', createUserText(action.idempotency_key ?? action.ledger_id ?? `shard ${action.shard}`)),
+        html('td.wrapped', createUserText(action.reason)),
+      ),
+    );
   return [
-    list.unavailable_shards.length > 0 && html('p.error', `This list leaves out the unavailable ${formatShards(list.unavailable_shards)}.`),
-    rows.length > 0 ? createTable(['Time', 'Operator', 'Action', 'Subject', 'Reason'], rows) : createEmptyState('No action is recorded.'),
+    list.unavailable_shards.length > 0 &&
+      html('p.error', `This list leaves out the unavailable ${formatShards(list.unavailable_shards)}.`),
+    rows.length > 0
+      ? createTable(['Time', 'Operator', 'Action', 'Subject', 'Reason'], rows)
+      : createEmptyState('No action is recorded.'),
   ];
 }
 
 export function mountActionPage(container) {
   const content = html('div', createEmptyState('Loading…'));
-  container.append(createCard('Operator actions', `The newest ${MAX_ACTION_ROW_COUNT}. Failovers are under Incidents.`, content));
+  container.append(
+    createCard('Operator actions', `The newest ${MAX_ACTION_ROW_COUNT}. Failovers are under Incidents.`, content),
+  );
   loadActionTable()
     .catch((error) => html('p.error', error.message))
     .then((elements) => updateChildren(content, elements));

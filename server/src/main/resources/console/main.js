@@ -14,7 +14,8 @@ const PAGES = [
   {
     path: 'incidents',
     label: 'Incidents',
-    mount: (container, ledgerId) => (ledgerId ? mountIncidentPage(container, ledgerId) : mountIncidentListPage(container)),
+    mount: (container, ledgerId) =>
+      ledgerId ? mountIncidentPage(container, ledgerId) : mountIncidentListPage(container),
     getAlertCount: () => store.incidents?.filter((incident) => incident.state !== 'signed_off').length,
   },
   {
@@ -62,8 +63,11 @@ function render() {
   updateChildren(
     banners,
     error && html('p', `This page is out of date, because the router does not answer: ${error.message}`),
-    store.unavailableLedgerShards.length > 0
-      && html('p', `Incidents and their totals lack the ledgers of the unavailable ${formatShards(store.unavailableLedgerShards)}.`),
+    store.unavailableLedgerShards.length > 0 &&
+      html(
+        'p',
+        `Incidents and their totals lack the ledgers of the unavailable ${formatShards(store.unavailableLedgerShards)}.`,
+      ),
   );
   updatePage?.();
 }
@@ -85,22 +89,25 @@ function showSignInForm(message) {
     setToken(input.value.trim());
     signIn();
   }
-  main.replaceChildren(html(
-    'form.card.sign-in',
-    { onsubmit: handleSubmit },
-    createBrand(),
-    html('label', 'Operator or auditor token', input),
-    html('p.error', { role: 'alert' }, message),
-    html('button.primary', 'Sign in'),
-    html('p.muted', 'The token stays in this tab, and is forgotten when you close it.'),
-  ));
+  main.replaceChildren(
+    html(
+      'form.card.sign-in',
+      { onsubmit: handleSubmit },
+      createBrand(),
+      html('label', 'Operator or auditor token', input),
+      html('p.error', { role: 'alert' }, message),
+      html('button.primary', 'Sign in'),
+      html('p.muted', 'The token stays in this tab, and is forgotten when you close it.'),
+    ),
+  );
   input.focus();
 }
 
 async function signIn() {
   try {
     store.credential = await getJson('/v1/credential');
-    if (store.credential.role === 'client') throw new Error('This is a client token. The console needs an operator or auditor.');
+    if (store.credential.role === 'client')
+      throw new Error('This is a client token. The console needs an operator or auditor.');
   } catch (error) {
     clearToken();
     return showSignInForm(error.status === 401 ? 'This token is unknown or revoked.' : error.message);

@@ -16,7 +16,10 @@ const findShards = (predicate) => store.shards.filter(predicate).map((shard) => 
 
 /** Returns each witness or gateway once, judged by the reports of all primaries. */
 function summarizePeers(kind) {
-  const reportsByName = Map.groupBy(store.shards.flatMap((shard) => shard[kind]), (report) => report.name);
+  const reportsByName = Map.groupBy(
+    store.shards.flatMap((shard) => shard[kind]),
+    (report) => report.name,
+  );
   return [...reportsByName].map(([name, reports]) => {
     const healthyCount = reports.filter((report) => report.reachable && report.readmitted !== false).length;
     const usedPercent = Math.max(...reports.map((report) => report.used_capacity_percent ?? 0));
@@ -64,32 +67,50 @@ function* listNotices(peers) {
     const action = createLink('#/actions', 'See who paused it');
     yield { tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, action };
   }
-  const lagging = findShards((shard) => getLagMs(shard, 'standby') > LAG_WARNING_MS);
+  const lagging = findShards((shard) => shard.state !== 'unavailable' && getLagMs(shard, 'standby') > LAG_WARNING_MS);
   if (lagging.length > 0) {
-    yield { tone: 'warning', title: `The standby lags on ${formatShards(lagging)}`, text: 'A failover now would leave a large gap.' };
+    yield {
+      tone: 'warning',
+      title: `The standby lags on ${formatShards(lagging)}`,
+      text: 'A failover now would leave a large gap.',
+    };
   }
   const nodes = store.shards.flatMap((shard) => shard.nodes).filter((node) => node.role === 'unreachable');
   const names = [...peers.filter((peer) => peer.state !== 'healthy'), ...nodes].map((process) => process.name);
   if (names.length > 0) {
     const text = names.slice(0, 12).join(', ') + (names.length > 12 ? ', …' : '');
-    yield { tone: 'warning', title: `${formatNoun(names.length, 'process is', 'processes are')} unreachable or degraded`, text };
+    yield {
+      tone: 'warning',
+      title: `${formatNoun(names.length, 'process is', 'processes are')} unreachable or degraded`,
+      text,
+    };
   }
 }
 
+/** Sums `field` over the shards that report it, and says so if some do not. */
+function formatSum(field) {
+  const known = store.shards.filter((shard) => shard[field] !== null);
+  if (known.length === 0) return 'unknown';
+  return (known.length < store.shards.length ? '≥ ' : '') + formatCount(sumBy(known, (shard) => shard[field]));
+}
+
 function createTiles() {
-  const sumField = (field) => sumBy(store.shards, (shard) => shard[field]);
+  const createSumTile = (label, field, tone, caption) =>
+    createTile(label, formatSum(field), store.shards.some((shard) => shard[field] > 0) ? tone : 'neutral', caption);
   const servingCount = findShards((shard) => shard.state === 'serving').length;
-  const allServing = servingCount === store.shards.length;
+  const servingTone = servingCount === store.shards.length ? 'good' : 'danger';
   return html(
     'div.tiles',
-    createTile('Shards serving', `${servingCount} of ${store.shards.length}`, allServing ? 'good' : 'danger',
-      `${formatNoun(sumField('payout_count'), 'payout')} stored`),
-    createTile('Payouts at risk', sumField('payouts_at_risk'), 'neutral', 'The gap if every primary died now'),
-    createTile('Pending', sumField('pending_count'), 'neutral', 'Committed, with no receipt yet'),
-    createTile('Uncertain', sumField('uncertain_count'), sumField('uncertain_count') > 0 ? 'danger' : 'neutral',
-      'May have reached the bank'),
-    createTile('Unresolved', sumField('unresolved_count'), sumField('unresolved_count') > 0 ? 'warning' : 'neutral',
-      'In a gap, without their request'),
+    createTile(
+      'Shards serving',
+      `${servingCount} of ${store.shards.length}`,
+      servingTone,
+      `Payouts stored: ${formatSum('payout_count')}`,
+    ),
+    createSumTile('Payouts at risk', 'payouts_at_risk', 'neutral', 'The gap if every primary died now'),
+    createSumTile('Pending', 'pending_count', 'neutral', 'Committed, with no receipt yet'),
+    createSumTile('Uncertain', 'uncertain_count', 'danger', 'May have reached the bank'),
+    createSumTile('Unresolved', 'unresolved_count', 'warning', 'In a gap, without their request'),
   );
 }
 
@@ -106,7 +127,8 @@ function createLagCard() {
     return known.length > 0 ? Math.max(...known) : null;
   });
   const legend = series.map(({ className, getValue }) =>
-    html(`span.legend.${className}`, `Worst ${className}: ${formatDuration(getValue(store.lagHistory.at(-1)))}`));
+    html(`span.legend.${className}`, `Worst ${className}: ${formatDuration(getValue(store.lagHistory.at(-1)))}`),
+  );
   return createCard('Replication lag', legend, createLagChart(store.lagHistory, series));
 }
 
@@ -115,19 +137,31 @@ function createReadRoutingCard() {
   if (!latest) return createCard('Read routing', null, createEmptyState('Loading…'));
   const earlier = store.statisticsHistory.at(-RATE_WINDOW_SAMPLE_COUNT) ?? store.statisticsHistory[0];
   const seconds = Math.max(1, (latest.timeMs - earlier.timeMs) / 1000);
-  const listCounters = (field, prefix, tone) => Object.entries(latest[field]).map(([name, count]) => ({
-    label: prefix + formatLabel(name), tone, count, rate: Math.max(0, count - (earlier[field][name] ?? 0)) / seconds,
-  }));
-  const counters = [...listCounters('reads_answered', 'Answered: ', 'info'), ...listCounters('reads_refused', 'Refused: ', 'danger')];
+  const listCounters = (field, prefix, tone) =>
+    Object.entries(latest[field]).map(([name, count]) => ({
+      label: prefix + formatLabel(name),
+      tone,
+      count,
+      rate: Math.max(0, count - (earlier[field][name] ?? 0)) / seconds,
+    }));
+  const counters = [
+    ...listCounters('reads_answered', 'Answered: ', 'info'),
+    ...listCounters('reads_refused', 'Refused: ', 'danger'),
+  ];
   const totalRate = sumBy(counters, (counter) => counter.rate);
-  const rows = counters.map(({ label, tone, count, rate }) => html(
-    'tr',
-    html('td', label),
-    html('td.share-cell', createShareBar(totalRate > 0 ? rate / totalRate : 0, tone)),
-    html('td.number', formatCount(Math.ceil(rate))),
-    html('td.number.muted', formatCount(count)),
-  ));
-  const content = rows.length > 0 ? createTable(['Result', 'Share', '>Per second', '>Total'], rows) : createEmptyState('No reads yet.');
+  const rows = counters.map(({ label, tone, count, rate }) =>
+    html(
+      'tr',
+      html('td', label),
+      html('td.share-cell', createShareBar(totalRate > 0 ? rate / totalRate : 0, tone)),
+      html('td.number', formatCount(Math.ceil(rate))),
+      html('td.number.muted', formatCount(count)),
+    ),
+  );
+  const content =
+    rows.length > 0
+      ? createTable(['Result', 'Share', '>Per second', '>Total'], rows)
+      : createEmptyState('No reads yet.');
   return createCard('Read routing', latest.router, content);
 }
 
@@ -145,28 +179,42 @@ function createNode(node) {
 
 function createShardCard() {
   const sites = [...new Set(store.shards.flatMap((shard) => shard.nodes.map((node) => node.site)))].sort();
-  const rows = store.shards.map((shard, index) => html(
-    'tr',
-    html('th', { scope: 'row' }, shard.shard),
-    html('td', createBadge(shard.state), shard.outbox_paused && createBadge('outbox_paused')),
-    html('td.number', shard.epoch),
-    sites.map((site) => html('td', shard.nodes.filter((node) => node.site === site).map(createNode))),
-    html('td', createSparkline(store.lagHistory, createLagSeries((shards, field) => shards[index][field]))),
-    html('td.number', formatCount(shard.payouts_at_risk)),
-    html('td.number', formatCount(shard.pending_count)),
-  ));
-  return createCard('Shards', null, createTable(['Shard', 'State', '>Epoch', ...sites, 'Lag', '>At risk', '>Pending'], rows));
+  const rows = store.shards.map((shard, index) =>
+    html(
+      'tr',
+      html('th', { scope: 'row' }, shard.shard),
+      html('td', createBadge(shard.state), shard.outbox_paused && createBadge('outbox_paused')),
+      html('td.number', shard.epoch),
+      sites.map((site) => html('td', shard.nodes.filter((node) => node.site === site).map(createNode))),
+      html(
+        'td',
+        createSparkline(
+          store.lagHistory,
+          createLagSeries((shards, field) => shards[index][field]),
+        ),
+      ),
+      html('td.number', formatCount(shard.payouts_at_risk)),
+      html('td.number', formatCount(shard.pending_count)),
+    ),
+  );
+  return createCard(
+    'Shards',
+    null,
+    createTable(['Shard', 'State', '>Epoch', ...sites, 'Lag', '>At risk', '>Pending'], rows),
+  );
 }
 
 function createPeerCard(title, peers, showCapacity) {
-  const rows = peers.map((peer) => html(
-    'tr',
-    html('td.code', peer.name),
-    html('td', peer.site),
-    html('td', createBadge(peer.state)),
-    html('td.number', `${peer.healthyCount} of ${peer.shardCount}`),
-    showCapacity && html('td.number', peer.state === 'unreachable' ? 'unknown' : `${peer.usedPercent}%`),
-  ));
+  const rows = peers.map((peer) =>
+    html(
+      'tr',
+      html('td.code', peer.name),
+      html('td', peer.site),
+      html('td', createBadge(peer.state)),
+      html('td.number', `${peer.healthyCount} of ${peer.shardCount}`),
+      showCapacity && html('td.number', peer.state === 'unreachable' ? 'unknown' : `${peer.usedPercent}%`),
+    ),
+  );
   const headings = ['Name', 'Site', 'State', '>Shards served', ...(showCapacity ? ['>Capacity used'] : [])];
   const content = rows.length > 0 ? createTable(headings, rows) : createEmptyState('No primary reports any.');
   return createCard(title, 'As the primaries see them', content);

@@ -45,9 +45,17 @@ export function openEvidenceDialog(payout) {
       ['Ledgers', gap?.ledger_ids.join(', ')],
       ['Found at', gap?.sources.join(', ') || null],
       ['Original commit', `shard ${commit.shard}, epoch ${commit.epoch}, position ${formatCount(commit.position)}`],
-      ['Destination', destination ? joinUserTexts(destination.holder_name, `${destination.routing_number} ${destination.account_number}`) : 'unknown'],
+      [
+        'Destination',
+        destination
+          ? joinUserTexts(destination.holder_name, `${destination.routing_number} ${destination.account_number}`)
+          : 'unknown',
+      ],
       ['Reference', payout.reference && createUserText(payout.reference)],
-      ['Metadata', payout.metadata && joinUserTexts(...Object.entries(payout.metadata).map((entry) => entry.join(': ')))],
+      [
+        'Metadata',
+        payout.metadata && joinUserTexts(...Object.entries(payout.metadata).map((entry) => entry.join(': '))),
+      ],
       ['Replaces', payout.replaces && createUserText(payout.replaces)],
       ['Replaced by', payout.replaced_by && createUserText(payout.replaced_by)],
       ['Resolved by', resolution && joinUserTexts(resolution.actor, resolution.reason, resolution.bank_confirmation)],

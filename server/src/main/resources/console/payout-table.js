@@ -86,8 +86,9 @@ export class PayoutTable {
       html('td.code.muted.clipped', createUserText(payout.receipt_id ?? '–')),
       html(
         'td.number',
-        isOperator() && isResolvable(payout)
-          && html('button.link', { onclick: () => openResolveDialog(payout, replacePayout) }, 'Resolve'),
+        isOperator() &&
+          isResolvable(payout) &&
+          html('button.link', { onclick: () => openResolveDialog(payout, replacePayout) }, 'Resolve'),
         html('button.link', { onclick: () => openEvidenceDialog(payout) }, 'Evidence'),
       ),
     );
@@ -103,7 +104,8 @@ export class PayoutTable {
     updateChildren(
       this.element,
       error && html('p.error', { role: 'alert' }, error.message),
-      unavailableShards.length > 0 && html('p.error', `This list leaves out the unavailable ${formatShards(unavailableShards)}.`),
+      unavailableShards.length > 0 &&
+        html('p.error', `This list leaves out the unavailable ${formatShards(unavailableShards)}.`),
       rows.length > 0 ? createTable(HEADINGS, rows) : !error && createEmptyState(loading ? 'Loading…' : emptyText),
       html(
         'footer',

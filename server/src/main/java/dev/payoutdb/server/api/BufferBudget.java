@@ -1,5 +1,6 @@
 package dev.payoutdb.server.api;
 
+import dev.payoutdb.core.proto.StoredPayout;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the estimated heap that large requests and replies hold, over all event loops. Thread-safe. */
@@ -16,6 +17,11 @@ final class BufferBudget {
 
     BufferBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Returns how much more than {@link #BYTES_PER_ITEM} a payout needs, as a message and as JSON. */
+    static long estimateExcessBytes(StoredPayout payout) {
+        return Math.max(0, 2L * payout.getBody().size() - BYTES_PER_ITEM);
     }
 
     boolean tryReserve(long bytes) {

@@ -7,10 +7,10 @@ import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.api.Exchange.Continuation;
-import dev.payoutdb.server.api.JsonValues.ItemWriter;
 import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Response;
@@ -61,16 +61,15 @@ final class ClientEndpoints {
                         exchange, body, "payouts", ClientEndpoints::readPayoutItem, items -> write(exchange, items)));
     }
 
-    private void write(Exchange exchange, List<Item<PayoutRequest>> items) throws IOException {
+    private void write(Exchange exchange, List<Item<PayoutRequest>> items) {
         if (items.isEmpty()) {
             throw Problem.createInvalidField("payouts", "must have at least 1 item");
         }
-        callBatch(
+        ClientEndpoints.<PayoutRequest, WrittenPayout>callBatch(
                 exchange,
                 items,
                 (requests, callback) -> router.writePayouts(requests, exchange.getToken(), callback),
-                this::writeWrittenPayout,
-                true);
+                results -> Item.replyResults(exchange, results, this::writeWrittenPayout));
     }
 
     private static Item<PayoutRequest> readPayoutItem(JsonParser parser) throws IOException {
@@ -104,12 +103,12 @@ final class ClientEndpoints {
 
     void lookUpPayouts(Exchange exchange) {
         ReadOptions options = createReadOptions(exchange);
-        Continuation<List<Item<String>>> lookUp = items -> callBatch(
-                exchange,
-                items,
-                (keys, callback) -> router.readPayouts(keys, options, callback),
-                payoutWriter::write,
-                false);
+        Continuation<List<Item<StoredPayout>>> reply = results -> {
+            exchange.reserveLargePayouts(Item.getValues(results).stream());
+            Item.replyResults(exchange, results, payoutWriter::write);
+        };
+        Continuation<List<Item<String>>> lookUp = items ->
+                callBatch(exchange, items, (keys, callback) -> router.readPayouts(keys, options, callback), reply);
         BodyReader.read(
                 exchange,
                 ApiLimits.MAX_BATCH_BODY_BYTES,
@@ -129,25 +128,24 @@ final class ClientEndpoints {
         }
     }
 
-    /** Passes the valid items to {@code call}, and replies with its results among the problems of the others. */
+    /** Passes the valid items to {@code call}, and continues with its results among the problems of the others. */
     private static <T, R> void callBatch(
             Exchange exchange,
             List<Item<T>> items,
             BiConsumer<List<T>, Consumer<BatchResponse<R>>> call,
-            ItemWriter<R> writer,
-            boolean isWrite)
-            throws IOException {
+            Continuation<List<Item<R>>> continuation) {
         exchange.reserveItems(items.size());
+        Consumer<BatchResponse<R>> callback = exchange.createCallback(response -> {
+            exchange.setToken(response.token());
+            exchange.setServedBy(response.servedBy());
+            continuation.accept(Item.mergeResults(items, response.results()));
+        });
         List<T> values = Item.getValues(items);
         if (values.isEmpty()) {
-            Item.replyResults(exchange, Item.<T, R>mergeResults(items, List.of()), writer, isWrite);
-            return;
+            callback.accept(new BatchResponse<>(List.of(), exchange.getToken(), ""));
+        } else {
+            call.accept(values, callback);
         }
-        call.accept(values, exchange.createCallback(response -> {
-            exchange.setToken(response.token());
-            exchange.setServedBy(isWrite ? "" : response.servedBy());
-            Item.replyResults(exchange, Item.mergeResults(items, response.results()), writer, isWrite);
-        }));
     }
 
     void getAccount(Exchange exchange) throws InvalidPayoutException {
@@ -176,6 +174,7 @@ final class ClientEndpoints {
                 limit,
                 createReadOptions(exchange),
                 createReadCallback(exchange, page -> {
+                    exchange.reserveLargePayouts(page.payouts().stream());
                     String nextKey = page.nextCursor();
                     String nextCursor = nextKey == null ? null : Cursors.encode(listName, nextKey);
                     exchange.replyArray(

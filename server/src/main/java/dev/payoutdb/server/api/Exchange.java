@@ -6,25 +6,24 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.server.api.JsonValues.Content;
 import dev.payoutdb.server.api.JsonValues.ItemWriter;
 import io.netty.util.AsciiString;
-import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +129,10 @@ final class Exchange {
         servedBy = nodeName;
     }
 
+    boolean isWrite() {
+        return route != null && route.getAccess().isWrite();
+    }
+
     boolean isReplying() {
         return replying;
     }
@@ -151,6 +154,14 @@ final class Exchange {
     void reserveItems(int itemCount) {
         if (itemCount > ApiLimits.DEFAULT_PAGE_SIZE) {
             reserve((long) itemCount * BufferBudget.BYTES_PER_ITEM);
+        }
+    }
+
+    /** Reserves heap for what {@code payouts} need beyond {@link #reserveItems}, if they are much larger than usual. */
+    void reserveLargePayouts(Stream<StoredPayout> payouts) {
+        long bytes = payouts.mapToLong(BufferBudget::estimateExcessBytes).sum();
+        if (bytes > BufferBudget.UNBUDGETED_BYTES) {
+            reserve(bytes);
         }
     }
 
@@ -225,12 +236,11 @@ final class Exchange {
         } else if (status == 401) {
             response.putHeader("WWW-Authenticate", "Bearer");
         }
-        boolean failedWrite = route != null && route.getAccess().isWrite();
-        send(status, PROBLEM_JSON, serialize(json -> problem.write(json, failedWrite)));
+        send(status, PROBLEM_JSON, BufferOutput.serialize(json -> problem.write(json, isWrite())));
     }
 
     void reply(int status, Content content) {
-        send(status, JSON, serialize(content));
+        send(status, JSON, BufferOutput.serialize(content));
     }
 
     /** Replies 200 with an object that has {@code fields}. */
@@ -271,12 +281,11 @@ final class Exchange {
             otherFields.write(json);
             json.writeEndObject();
             json.close();
-            request.response().end(output.takeBuffer());
-            finish();
+            finishAfter(request.response().end(output.takeBuffer()));
             return;
         }
         json.flush();
-        request.response().write(output.takeBuffer()).onComplete((AsyncResult<Void> result) -> {
+        request.response().write(output.takeBuffer()).onComplete(result -> {
             if (result.succeeded()) {
                 runLater(() -> writeSlice(json, output, items, writer, otherFields));
             } else {
@@ -293,7 +302,16 @@ final class Exchange {
             // The client may or may not send the body now, so the start of its next request is ambiguous.
             written.onComplete(_ -> request.connection().close());
         }
-        finish();
+        finishAfter(written);
+    }
+
+    /** Keeps a reservation until the socket has taken the reply, because a client that does not read holds it. */
+    private void finishAfter(Future<Void> written) {
+        if (bufferTimeout == null) {
+            finish();
+        } else {
+            written.onComplete(_ -> finish());
+        }
     }
 
     private HttpServerResponse prepareResponse(int status, CharSequence contentType) {
@@ -316,39 +334,5 @@ final class Exchange {
             budget.release(reservedBytes);
         }
         statusListener.accept(request.response().getStatusCode());
-    }
-
-    private static Buffer serialize(Content content) {
-        BufferOutput output = new BufferOutput();
-        try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(output)) {
-            content.write(json);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return output.takeBuffer();
-    }
-
-    /** Collects a generator's output in Vert.x buffers. */
-    private static final class BufferOutput extends OutputStream {
-        private @Nullable Buffer buffer;
-
-        @Override
-        public void write(int value) {
-            write(new byte[] {(byte) value}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] bytes, int offset, int length) {
-            if (buffer == null) {
-                buffer = Buffer.buffer(length);
-            }
-            buffer.appendBytes(bytes, offset, length);
-        }
-
-        Buffer takeBuffer() {
-            Buffer taken = requireNonNull(buffer);
-            buffer = null;
-            return taken;
-        }
     }
 }

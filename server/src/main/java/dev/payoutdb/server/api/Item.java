@@ -55,8 +55,7 @@ record Item<T>(@Nullable T value, @Nullable Problem problem) {
     }
 
     /** Replies <code>{"results": [{"payout": ...} or {"error": ...}]}</code>. */
-    static <T> void replyResults(Exchange exchange, List<Item<T>> items, ItemWriter<T> writer, boolean isWrite)
-            throws IOException {
+    static <T> void replyResults(Exchange exchange, List<Item<T>> items, ItemWriter<T> writer) throws IOException {
         ItemWriter<Item<T>> resultWriter = (json, item) -> {
             json.writeStartObject();
             if (item.problem == null) {
@@ -64,7 +63,7 @@ record Item<T>(@Nullable T value, @Nullable Problem problem) {
                 writer.write(json, item.getOrThrow());
             } else {
                 json.writeFieldName("error");
-                item.problem.write(json, isWrite);
+                item.problem.write(json, exchange.isWrite());
             }
             json.writeEndObject();
         };

@@ -82,8 +82,7 @@ final class ResolutionEndpoints {
             }
             exchange.reserveItems(tasks.size());
             exchange.continueAfter(
-                    resolve(exchange, tasks),
-                    results -> Item.replyResults(exchange, results, payoutWriter::write, true));
+                    resolve(exchange, tasks), results -> Item.replyResults(exchange, results, payoutWriter::write));
         });
     }
 

@@ -132,6 +132,7 @@ final class ShardListing<T> {
     }
 
     private void addReply(AdminReply reply) {
+        exchange.reserveLargePayouts(reply.getPayoutsList().stream());
         client.recordShown(exchange, shard, reply);
         for (Entry<T> entry : source.getEntries(shard, reply)) {
             if (entry.position() > afterPosition) {

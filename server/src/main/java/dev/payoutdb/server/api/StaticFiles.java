@@ -26,9 +26,11 @@ final class StaticFiles {
             "yaml", "application/yaml");
     private static final List<String> CONSOLE_FILES = List.of(
             "api.js",
+            "base.css",
             "chart.js",
+            "charts.css",
+            "components.css",
             "components.js",
-            "console.css",
             "dialog.js",
             "dom.js",
             "export.js",

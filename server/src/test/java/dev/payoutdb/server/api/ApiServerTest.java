@@ -23,7 +23,7 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.SelfSignedCertificate;
+import io.vertx.core.net.PfxOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -78,11 +78,16 @@ class ApiServerTest {
     }
 
     @Test
-    void servesOverTls() throws IOException {
-        SelfSignedCertificate certificate = SelfSignedCertificate.create("localhost");
-        startServer(certificate.keyCertOptions());
-        HttpClientAgent client = vertx.createHttpClient(
-                new HttpClientOptions().setSsl(true).setTrustOptions(certificate.trustOptions()));
+    void servesOverTls() throws Exception {
+        String keyStore = directory.resolve("server.p12").toString();
+        List<String> command =
+                new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool", "-keystore", keyStore));
+        command.addAll(List.of("-genkeypair -keyalg EC -dname CN=localhost -storepass password".split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        PfxOptions certificate = new PfxOptions().setPath(keyStore).setPassword("password");
+        startServer(certificate);
+        HttpClientAgent client =
+                vertx.createHttpClient(new HttpClientOptions().setSsl(true).setTrustOptions(certificate));
 
         int status = client.request(HttpMethod.GET, port, "localhost", "/v1/credential")
                 .compose(request ->
@@ -91,7 +96,6 @@ class ApiServerTest {
                 .await();
 
         assertThat(status).isEqualTo(200);
-        certificate.delete();
     }
 
     @Test

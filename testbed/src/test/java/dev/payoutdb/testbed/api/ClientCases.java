@@ -139,6 +139,23 @@ abstract class ClientCases {
     }
 
     @Test
+    void readsPayoutsOfTheLargestSize() {
+        List<ObjectNode> payouts = IntStream.range(0, 300)
+                .mapToObj(index -> createPayout("padded-" + index, "padded-worker", 100))
+                .toList();
+        ObjectNode metadata = ContractClient.JSON.createObjectNode();
+        IntStream.range(0, 15).forEach(index -> metadata.put("field-" + index, "x".repeat(500)));
+        payouts.forEach(payout -> payout.set("metadata", metadata));
+
+        api.submit(payouts);
+
+        assertThat(api.awaitState(payouts, "paid"))
+                .allMatch(payout -> payout.get("metadata").equals(metadata));
+        assertThat(client.listAll("/v1/accounts/padded-worker/payouts?limit=260"))
+                .hasSize(300);
+    }
+
+    @Test
     void listsAnAccountNewestFirstAndSumsItExactly() {
         long amountMinor = (1L << 53) - 1;
         List<ObjectNode> payouts = IntStream.range(0, 7)
