@@ -137,6 +137,36 @@ test('resolves an uncertain payout', async () => {
   await waitForTile('Uncertain', '5');
 });
 
+test('offers no sign-off for a blocked ledger, and explains its blockers', async () => {
+  // The cluster has no contradiction and no open forced ledger, so the replies are altered to have both.
+  await page.route('**/v1/gap-ledgers?*', async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const ledger of json.data.filter(({ signed_off }) => !signed_off)) {
+      ledger.sign_off_blockers = ['Blocked.'];
+      ledger.forced = { fence_confirmed_by: null };
+      ledger.contradiction_count = 1;
+      ledger.contradictions = [{ idempotency_key: MARKUP_KEY, source: 'provider', explanation: 'Two receipts.' }];
+    }
+    await route.fulfill({ json });
+  });
+  await page.getByText('Review 2 contradictions').waitFor();
+  assert.equal(await getButton('Sign off').count(), 0);
+
+  await getButton('Confirm fence').click();
+  await dialog.getByLabel('Reason').fill('The gateways are stopped');
+  await getButton('Confirm fence', dialog).click();
+  await dialog.getByRole('alert').getByText('Only the ledger of a forced failover').waitFor();
+  await getButton('Cancel').click();
+
+  await getButton('Settle').click();
+  await dialog.getByText(MARKUP_KEY).first().waitFor();
+  await dialog.getByLabel('Reason').fill('Reviewed');
+  await saveScreenshot('contradictions', false);
+  await getButton('Settle', dialog).click();
+  await dialog.waitFor({ state: 'detached' });
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
 test('signs off, and sees the unsent payouts reach the bank', async () => {
   await getButton('Sign off').click();
   await dialog.getByLabel('Reason').fill('Totals match <b>the payroll</b>');

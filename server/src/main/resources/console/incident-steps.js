@@ -5,7 +5,7 @@ import { createUserText } from './components.js';
 import { openActionDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatNoun, formatShards, sumBy } from './format.js';
-import { countOpenContradictions, countPayouts, getLedgerState } from './incident-model.js';
+import { countOpenContradictions, countPayouts, getIncidentLink, getLedgerState } from './incident-model.js';
 import { isOperator, store } from './store.js';
 
 /** Creates a button that performs `action` on every one of `ledgers`, and reports each failure. */
@@ -75,6 +75,20 @@ function* listSignOffSteps(incident) {
   yield { tone: 'danger', title: `Sign off ${formatNoun(ready.length, 'ledger')} to resume paying`, text, action };
 }
 
+/** After chained failovers, a shard's outbox also waits for the ledgers of other incidents. */
+function* listOtherIncidentSteps(incident) {
+  const holdsOutbox = (ledger) => !ledger.signed_off && incident.shards.includes(ledger.shard);
+  const others = store.incidents.filter((other) => other.id !== incident.id && other.ledgers.some(holdsOutbox));
+  if (others.length > 0) {
+    yield {
+      tone: 'danger',
+      title: `Also sign off ${formatNoun(others.length, 'other incident')} of these shards`,
+      text: 'A shard resumes paying when all its ledgers are signed off. A payout that was lost twice is in both.',
+      action: html('a.button', { href: getIncidentLink(others[0]) }, 'Open next'),
+    };
+  }
+}
+
 function* listFollowUpSteps(incident, showEntries) {
   const createFilterButton = (filter) => html('button', { onclick: () => showEntries(filter) }, 'Show them');
   const unresolvedFilter = { status: 'unresolved', state: 'pending' };
@@ -119,6 +133,7 @@ export function listSteps(incident, showEntries) {
   const steps = [
     ...listBlockerSteps(incident.ledgers.filter((ledger) => !ledger.signed_off)),
     ...listSignOffSteps(incident),
+    ...listOtherIncidentSteps(incident),
     ...listFollowUpSteps(incident, showEntries),
   ];
   const pendingCount = countPayouts(incident.totals, { state: 'pending' });

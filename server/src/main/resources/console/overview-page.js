@@ -9,6 +9,7 @@ import { getLagMs, store } from './store.js';
 
 const LAG_WARNING_MS = 5000;
 const CAPACITY_WARNING_PERCENT = 70;
+const MAX_INCIDENT_NOTICE_COUNT = 3;
 const RATE_WINDOW_SAMPLE_COUNT = 10;
 
 const createLink = (href, label) => html('a.button', { href }, label);
@@ -50,7 +51,12 @@ function* listNotices(peers) {
     const text = 'Failover is automatic while two witnesses answer. The counts below leave these shards out.';
     yield { tone: 'danger', title: `No primary answers for ${formatShards(unavailable)}`, text };
   }
-  yield* listIncidentNotices();
+  const incidentNotices = [...listIncidentNotices()];
+  yield* incidentNotices.slice(0, MAX_INCIDENT_NOTICE_COUNT);
+  if (incidentNotices.length > MAX_INCIDENT_NOTICE_COUNT) {
+    const title = `Earlier incidents that need attention: ${incidentNotices.length - MAX_INCIDENT_NOTICE_COUNT}`;
+    yield { tone: 'danger', title, action: createLink('#/incidents', 'All incidents') };
+  }
   const uncertainCount = sumBy(store.shards, (shard) => shard.uncertain_count);
   if (uncertainCount > 0) {
     const text = 'They may have reached the bank, and are never sent again on a guess.';

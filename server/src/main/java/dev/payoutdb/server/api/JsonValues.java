@@ -49,7 +49,7 @@ final class JsonValues {
         return LABELS.get(value.getDeclaringClass()).get(value.ordinal());
     }
 
-    /** Writes an RFC 3339 time, or null for 0. Every payout has two, and DateTimeFormatter is several times slower. */
+    /** Writes an RFC 3339 time, or null for 0. Its width is fixed, unlike that of the slower Instant.toString. */
     static void writeTime(JsonGenerator json, String name, long epochMillis) throws IOException {
         json.writeFieldName(name);
         if (epochMillis == 0) {

@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,6 +212,31 @@ abstract class ClientCases {
         // A stored key claim would make this a conflict.
         client.post("/v1/payouts", createPayout("invalid", "another-worker", 100))
                 .expectStatus(201);
+    }
+
+    @Test
+    void answersMutatedBodiesWithoutAnInternalError() {
+        Map<String, Object> resolution =
+                Map.of("idempotency_key", "absent", "state", "paid", "expected_version", 1, "bank_confirmation", "b");
+        Map<String, Object> bodiesByPath = new TreeMap<>(Map.of(
+                "/v1/payout-batches", Map.of("payouts", List.of(createPayout("mutated", "mutated-worker", 100))),
+                "/v1/payout-lookups", Map.of("idempotency_keys", List.of("first", "second")),
+                "/v1/payout-resolutions",
+                        new TreeMap<>(Map.of("reason", "r", "resolutions", List.of(new TreeMap<>(resolution))))));
+        List<String> fragments =
+                List.of("", "\"", "{", "}", "[", "]", ",", ":", "null", "-1", "1e999", "\\", "\\u0000", "💶");
+        Random random = new Random(1);
+        bodiesByPath.forEach((path, body) -> {
+            for (int iteration = 0; iteration < 200; iteration++) {
+                StringBuilder text =
+                        new StringBuilder(ContractClient.JSON.valueToTree(body).toString());
+                int offset = random.nextInt(text.length());
+                text.replace(offset, offset + random.nextInt(4), fragments.get(random.nextInt(fragments.size())));
+                assertThat(api.operator.send("POST", path, text.toString()).status())
+                        .as("%s", text)
+                        .isIn(200, 400);
+            }
+        });
     }
 
     @Test

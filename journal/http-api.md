@@ -1,0 +1,112 @@
+# The HTTP API and the console
+
+## Problem
+
+The routers must answer 200,000 single reads a second at a low CPU cost, take batches of 10,000 on the same threads,
+stay within a capped heap, and give operators lists across shards that never hide a missing one.
+
+All figures are from one 32-core machine that other work held at a load average of 100 to 210. CPU times are therefore
+high and wall times much too high. They show proportions, and are not headline results.
+
+## The hot path
+
+Each Vert.x event loop has its own `Router`, so a request never changes threads. Routing compares a prefix and a suffix
+in a list that starts with the busiest operations. JSON is read and written with Jackson's streaming API. Vert.x Web and
+data binding were not built for comparison.
+
+| Step | Thread CPU time, three rounds after warm-up |
+|---|---|
+| Check a bearer token: SHA-256 and one map lookup | 131 to 140 ns |
+| Write one time with a digit template | 77 to 83 ns |
+| The same with `Instant.toString` | 115 to 136 ns |
+| Parse a payout's body and write its whole reply | 1.5 to 1.7 µs |
+
+- A cache of verified tokens for each connection was planned and dropped. It could save 0.1 µs, and would need its own
+  invalidation for revocation.
+- I guessed that the JDK's time formatting was several times slower. It is 1.6 times slower, which is 6% of a payout's
+  JSON. The template stays, also because the console sorts times as strings and needs a fixed width.
+
+With `wrk -t1 -c128` against one loop, in three alternating runs of 5 s, the loop's thread used:
+
+| Request | User, µs | System, µs |
+|---|---|---|
+| `GET /v1/credential`: HTTP, token check and metrics, no node | 6.8 to 9.7 | 10.7 to 13.0 |
+| `GET /v1/payouts/{key}?account_id=…&max_staleness_ms=5000`, 100,000 keys | 23.3 to 27.8 | 17.3 to 18.0 |
+
+So JSON and the token check are under 2 µs of about 42. The socket calls, Netty's HTTP codec and the round trip to the
+node are the rest. A flight recording had only 88 samples, and showed no single hot method. Further gains need fewer
+system calls for each read, not faster JSON. This needs repeating on an idle machine.
+
+## Large requests
+
+A batch is parsed and answered 250 items at a time, and the loop polls its sockets between slices. The next slice of a
+reply is written when the socket has taken the last. While three clients sent batches of 10,000 to one loop, a fourth
+connection's small requests had a median of 0.11 ms, a 99th percentile of 10 ms and a maximum of 33 ms (one run of
+15 s). The unsliced form was not measured.
+
+The heap is bounded in two parts. Only HTTP/1.1 is served, so a connection has one request in progress, and the
+connection limit bounds all small requests without any accounting. Large ones reserve from a shared budget: a body by
+its `Content-Length`, before any byte arrives. Small requests are exempt, so that batches cannot lock an operator out.
+
+Reading Vert.x's source and my first version showed three holes:
+
+- Vert.x takes the next pipelined request once a reply is queued, not sent. A client that never reads could queue replies
+  without bound. The dispatcher now waits for the write queue to drain.
+- A reservation was released when the reply was queued. It is now held until the socket has taken it.
+- The estimate of 1 KiB an item is an eighth of the largest payout. Reserving the worst case would allow only about six
+  pages of 10,000 at once, so the excess is reserved when the payouts arrive from the nodes. For a lookup, they are in
+  the heap before that check. That short excess is not bounded here.
+
+## Lists across shards
+
+A cursor is a shard and a log position, which a failover preserves. An unavailable shard fails the request unless the
+caller asks for a partial list. The opposite default was rejected: a script that ignores `unavailable_shards` would
+conclude that no payout is uncertain. The first page asks up to 64 shards at once for 100 items each, because such lists
+are mostly empty and each shard costs a freshness round.
+
+A mistyped URL is `unknown_path` and not `not_found`, so that no client takes it for the answer that a payout does not
+exist. A failover's reply waits for the ledger's `promoted_at`, and not only for a new primary, because the gateways
+are fenced in between.
+
+## Incident IDs
+
+Shards fail over independently, and store no common record of the event.
+
+| Option | Result |
+|---|---|
+| A fixed time bucket | Not built. It splits any event that crosses a boundary. |
+| An incident record in ZooKeeper | Not built. It would add shared state to the failover path, for display only. |
+| Chain failovers within 10 s, and start a new incident where a shard repeats | Built, and failed in the browser test. Shard 0 had failed over seconds before the region was lost. Shard 1's ledger joined that earlier incident, and shard 0's began a new one. |
+| Chain by cause, and split at the longest interval between a shard's two ledgers | Chosen. |
+
+A shard occurs once in an incident, so a payout that two failovers lost is not counted twice in its totals. The ID can
+change while a shard is unavailable, so the console links to an incident by one of its ledgers.
+
+## The console
+
+It is plain ES modules. Text enters the DOM only as text nodes, and the content security policy enforces that with
+Trusted Types. Sums use the API's decimal strings and `BigInt`, because `JSON.parse` rounds integers above 2^53.
+
+Counts come from the ledgers' totals, the table holds 25 rows, and search uses the key and account indexes, so none of
+them grows with the ledger. With a real ledger of 694,581 entries, across 70 ms of site latency, one run each:
+
+| Action | Time |
+|---|---|
+| Open the incident, until its first rows show | 1.7 s |
+| Search by key, by account | 1.2 s, 0.6 s |
+| One API page of 100 entries; of 10,000 (six runs) | 0.13 to 0.15 s; 0.9 to 3.7 s |
+| Export all entries as CSV, 95 MB | 118 s |
+
+The plan was 2 million entries on two shards. With the default node heap, the failovers of those shards did not settle
+at about 690,000 entries each, so 2 million were never shown.
+
+That run found two faults in the console. While no primary answered, the overview showed 0 uncertain payouts instead of
+"unknown". After chained failovers, it promised that one sign-off resumes paying, although the shard had open ledgers
+in other incidents.
+
+## A test that was wrong
+
+The first incident test kept payouts unsent by stopping every gateway, destroyed east, and expected 1,240 reconstructed
+entries once nothing blocked sign-off. It found 0: with no gateway, reconciliation could read no receipt, and the entries
+were reconstructed seconds later. Nothing promises more than that. The test now pauses the outboxes instead, with the
+same counts and timeouts. A region loss without gateways belongs to the fault tests.
