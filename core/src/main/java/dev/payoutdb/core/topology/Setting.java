@@ -24,6 +24,8 @@ public enum Setting {
     LOG_SEGMENT_BYTES(32 << 20),
     /** How long changed rows stay in memory before they are written to the key-value store. */
     STATE_WRITE_INTERVAL_MS(2_000),
+    /** The estimated heap at which changed rows are written early. A gap may take three times as much. */
+    STATE_GENERATION_BYTES(24 << 20),
     /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
     STATE_FLUSH_POSITIONS(200_000),
     /** A gateway abandons a pull that it has not begun to write this long after it sent it. */

@@ -98,6 +98,11 @@ public final class CommitLog implements StateListener {
         }
     }
 
+    /** Runs {@code callback} once the epoch start is applied. */
+    public void awaitEpochStart(Runnable callback) {
+        awaitApplied(quorum.getEpochStartPosition(), callback);
+    }
+
     /** Runs {@code callback} once everything appended so far is committed and applied. */
     public void awaitAllApplied(Runnable callback) {
         awaitApplied(endPosition, callback);
@@ -140,6 +145,11 @@ public final class CommitLog implements StateListener {
 
     private void flush() {
         flushScheduled = false;
+        flushNow();
+    }
+
+    /** Begins the commit of all appended records, without waiting for more to join them. */
+    public void flushNow() {
         lastFlushAtMs = context.getMonotonicMs();
         closeChunk();
         quorum.replicate();

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.commit;
 
+import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.ShardRecord;
 import java.util.Map;
@@ -11,7 +12,8 @@ import java.util.Map;
  * @param sealedLogs the logs of the witnesses that answered the seal
  * @param sealedAtMs the monotonic time after which no older epoch could commit
  */
-public record Leadership(ShardRecord shardRecord, Map<String, LogSummary> sealedLogs, long sealedAtMs) {
+public record Leadership(
+        ShardRecord shardRecord, EpochStart epochStart, Map<String, LogSummary> sealedLogs, long sealedAtMs) {
     public long getEpoch() {
         return shardRecord.getGrant().getEpoch();
     }

@@ -243,7 +243,7 @@ public final class Candidacy {
         Map<String, LogSummary> sealedLogs = new TreeMap<>();
         sealed.forEach((witness, status) -> sealedLogs.put(witness, status.getLog()));
         scope.close();
-        onPromoted.accept(new Leadership(inputs.shardRecord(), sealedLogs, sealedAtMs));
+        onPromoted.accept(new Leadership(inputs.shardRecord(), epochStart.build(), sealedLogs, sealedAtMs));
     }
 
     private void fail(String reason) {

@@ -22,6 +22,8 @@ public final class FailureDetector {
     private static final long POLL_INTERVAL_MS = 50;
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
+    private static final long DAMPING_WINDOW_MS = 30_000;
+    private static final int MAX_DAMPING_FACTOR = 4;
 
     /** After a restart of the witnesses, the time that the last primary gets to come back. */
     private static final long COLD_START_DELAY_MS = 10_000;
@@ -44,11 +46,14 @@ public final class FailureDetector {
     private final ShardContext context;
     private final Host host;
     private final Survey survey;
+    private final List<Long> epochChangesAtMs = new ArrayList<>();
     private @Nullable PromotionPlan requestedPlan;
     private long requestedAtMs;
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
+    private long observedEpoch;
+    private long observedAtMs;
 
     public FailureDetector(ShardContext context, Scope scope, Host host) {
         this.context = context;
@@ -138,7 +143,7 @@ public final class FailureDetector {
                 && context.getLog().getEnd().getEpoch() == holder.getEpoch()) {
             return PromotionPlan.createAutomatic(PromotionCause.RESTART);
         }
-        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS)
+        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) * getDampingFactor(holder.getEpoch())
                 + getRank(holder.getNode()) * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
         long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
         long silentCount = statuses.stream()
@@ -149,6 +154,23 @@ public final class FailureDetector {
         }
         return PromotionPlan.createAutomatic(
                 isNewCluster ? PromotionCause.NEW_CLUSTER : PromotionCause.AUTOMATIC_FAILOVER);
+    }
+
+    /**
+     * Returns 1, plus one for each recent change of epoch. A new primary has its heaviest work just after its promotion, so
+     * on an overloaded machine one wrong suspicion would otherwise cause the next.
+     */
+    private int getDampingFactor(long promisedEpoch) {
+        long nowMs = context.getMonotonicMs();
+        if (promisedEpoch > observedEpoch) {
+            if (observedEpoch > 0 && nowMs - observedAtMs < DAMPING_WINDOW_MS) {
+                epochChangesAtMs.add(nowMs);
+            }
+            observedEpoch = promisedEpoch;
+        }
+        observedAtMs = nowMs;
+        epochChangesAtMs.removeIf(changedAtMs -> nowMs - changedAtMs > DAMPING_WINDOW_MS);
+        return Math.min(1 + epochChangesAtMs.size(), MAX_DAMPING_FACTOR);
     }
 
     /** Returns 0 for the standby, and higher values for the nodes that stand in for it. */

@@ -1,7 +1,5 @@
 package dev.payoutdb.server.node;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -32,9 +30,10 @@ import dev.payoutdb.server.shard.ShardContext;
 import dev.payoutdb.server.state.ShardState;
 import dev.payoutdb.server.writes.PayoutAppender;
 import dev.payoutdb.server.writes.WriteHandler;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -84,7 +83,8 @@ final class Primary implements WitnessRetention {
 
     void start(Runnable onActive) {
         commitLog.start();
-        commitLog.awaitApplied(quorum.getEpochStartPosition(), () -> {
+        bodyRecovery.searchEarly(leadership.epochStart(), quorum.getEpochStartPosition() - 1, this::findOldSiteWitness);
+        commitLog.awaitEpochStart(() -> {
             active = true;
             context.listen(scope, appender);
             followers.start();
@@ -186,20 +186,27 @@ final class Primary implements WitnessRetention {
         return true;
     }
 
+    /** Returns the witness that took the old primary's bodies, once it has answered. */
+    private Optional<String> findOldSiteWitness() {
+        String oldSite = context.getSite(leadership.epochStart().getOldPrimary());
+        return quorum.getLinks().stream()
+                .filter(WitnessLink::isReachable)
+                .map(WitnessLink::getName)
+                .filter(witness -> context.getSite(witness).equals(oldSite))
+                .findFirst();
+    }
+
     /** Lists the witnesses, that of the old primary's site first, then this node, and then the followers. */
     private List<String> getReachableBodySources() {
-        String oldSite = context.getSite(
-                requireNonNull(state.getLedgers().find(getEpoch())).getStart().getOldPrimary());
-        List<String> sources = new ArrayList<>();
+        Set<String> sources = new LinkedHashSet<>();
+        findOldSiteWitness().ifPresent(sources::add);
         quorum.getLinks().stream()
                 .filter(WitnessLink::isReachable)
                 .map(WitnessLink::getName)
-                .sorted(Comparator.comparing(
-                        witness -> !context.getSite(witness).equals(oldSite)))
                 .forEach(sources::add);
         sources.add(context.getName());
         context.getPeerNodes().stream().filter(followers::isReachable).forEach(sources::add);
-        return sources;
+        return List.copyOf(sources);
     }
 
     @Override

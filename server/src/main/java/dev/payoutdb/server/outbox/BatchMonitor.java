@@ -148,7 +148,7 @@ public final class BatchMonitor {
                 // A receipt that does not match leaves its payout uncertain. The lookup then records the contradiction.
                 if (members.remove(receipt.getIdempotencyKey())
                         && receipt.getRequestHash()
-                                .equals(state.getPayout(receipt.getIdempotencyKey())
+                                .equals(state.getPayoutView(receipt.getIdempotencyKey())
                                         .getEvidence()
                                         .getRequestHash())) {
                     outcome.addReceipts(toEvidence(receipt));

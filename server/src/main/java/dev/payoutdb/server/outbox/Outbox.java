@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox implements StateListener {
     /** A gateway keeps its precedence for this long after its last pull. */
-    private static final long PRECEDENCE_MS = 500;
+    private static final long PRECEDENCE_MS = 700;
 
     private static final long EXPIRY_INTERVAL_MS = 50;
     private static final int MAX_HELD_PULLS = 64;
@@ -194,7 +194,7 @@ public final class Outbox implements StateListener {
                 .setBacklog(!members.isEmpty()
                         && members.size() >= Math.min(request.getPull().getMaxPayouts(), MAX_BATCH_PAYOUTS));
         for (String key : members) {
-            ByteString body = state.getPayout(key).getBody();
+            ByteString body = state.getPayoutView(key).getBody();
             checkState(!body.isEmpty(), "A member of the batch at position=%s has no body", batchPosition);
             handover.addBodies(body);
         }

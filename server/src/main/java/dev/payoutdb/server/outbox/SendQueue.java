@@ -1,6 +1,6 @@
 package dev.payoutdb.server.outbox;
 
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.state.IndexEntry;
 import dev.payoutdb.server.state.PayoutRules;
 import dev.payoutdb.server.state.ShardState;
@@ -35,7 +35,7 @@ final class SendQueue implements StateListener {
     }
 
     @Override
-    public void onPayoutChanged(StoredPayout payout, long position) {
+    public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
         if (!PayoutRules.isSendable(payout)) {
             return;
         }
@@ -83,7 +83,7 @@ final class SendQueue implements StateListener {
     }
 
     private void reserveIfSendable(List<String> keys, String key) {
-        if (PayoutRules.isSendable(state.getPayout(key)) && reservedKeys.add(key)) {
+        if (PayoutRules.isSendable(state.getPayoutView(key)) && reservedKeys.add(key)) {
             keys.add(key);
         }
     }
@@ -96,7 +96,7 @@ final class SendQueue implements StateListener {
     void release(List<String> keys, int admittedCount) {
         keys.forEach(reservedKeys::remove);
         if (admittedCount < keys.size()) {
-            keys.forEach(key -> addToBacklog(state.getPayout(key).getCommitPosition()));
+            keys.forEach(key -> addToBacklog(state.getPayoutView(key).getCommitPosition()));
         }
     }
 }

@@ -4,7 +4,7 @@ import dev.payoutdb.core.proto.ChangePage;
 import dev.payoutdb.core.proto.FreshnessProbe;
 import dev.payoutdb.core.proto.FreshnessReply;
 import dev.payoutdb.core.proto.LogPoint;
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.state.StateView;
@@ -43,7 +43,7 @@ final class ChangeStream {
         }
     }
 
-    void recordPayout(StoredPayout payout, long position) {
+    void recordPayout(StoredPayoutOrBuilder payout, long position) {
         // A change that clients cannot see, such as entering a batch, leaves the version as it was.
         if (log != null && payout.getVersion() >= position) {
             log.add(ChangeHashes.hashKey(payout.getEvidence().getIdempotencyKey()), position);

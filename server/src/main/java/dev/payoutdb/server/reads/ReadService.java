@@ -2,7 +2,7 @@ package dev.payoutdb.server.reads;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadReply;
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.state.StateListener;
@@ -65,7 +65,7 @@ public final class ReadService implements StateListener {
     }
 
     @Override
-    public void onPayoutChanged(StoredPayout payout, long position) {
+    public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
         changes.recordPayout(payout, position);
     }
 

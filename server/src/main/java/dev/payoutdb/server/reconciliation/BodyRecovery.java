@@ -1,15 +1,9 @@
 package dev.payoutdb.server.reconciliation;
 
-import com.google.protobuf.ByteString;
-import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.BodyList;
-import dev.payoutdb.core.proto.ChunkRead;
-import dev.payoutdb.core.proto.GapStatus;
-import dev.payoutdb.core.proto.LogChunk;
-import dev.payoutdb.core.proto.PayoutRequest;
-import dev.payoutdb.core.proto.StoredPayout;
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.server.commit.CommitLog;
-import dev.payoutdb.server.shard.ChunkFetcher;
 import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
 import dev.payoutdb.server.state.Ledger;
@@ -21,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -30,6 +25,7 @@ import java.util.function.Supplier;
  * returns. Until a source has been read, it is not allowed to discard that part of its log.
  */
 public final class BodyRecovery {
+    private static final long EARLY_CHECK_INTERVAL_MS = 10;
     private static final long CHECK_INTERVAL_MS = 100;
     private static final long RETRY_DELAY_MS = 2_000;
 
@@ -64,6 +60,18 @@ public final class BodyRecovery {
         this.appender = appender;
         this.reachableSources = reachableSources;
         state = context.getState();
+    }
+
+    /** While the gap is still being applied, begins to read it from {@code likelySource} as soon as that answers. */
+    public void searchEarly(EpochStart start, long endPosition, Supplier<Optional<String>> likelySource) {
+        if (start.getReplayPosition() < endPosition && state.getApplied().getPosition() <= endPosition) {
+            likelySource
+                    .get()
+                    .ifPresentOrElse(
+                            source -> search(source, commitLog.getEpoch(), start.getReplayPosition(), endPosition),
+                            () -> scope.schedule(
+                                    EARLY_CHECK_INTERVAL_MS, () -> searchEarly(start, endPosition, likelySource)));
+        }
     }
 
     /** Starts searching, and runs {@code onIdle} whenever no reachable source is left to read. */
@@ -109,7 +117,7 @@ public final class BodyRecovery {
                     context.getMonotonicMs() - failedAtMs.getOrDefault(source, ShardContext.NEVER_MS) < RETRY_DELAY_MS;
             for (Ledger ledger : retainingLedgers) {
                 if (!failedRecently && needsSearch(source, ledger)) {
-                    search(source, ledger);
+                    search(source, ledger.getEpoch(), ledger.getBodySearchPosition(), ledger.getEndPosition());
                     return;
                 }
             }
@@ -117,44 +125,27 @@ public final class BodyRecovery {
         onIdle.run();
     }
 
-    private void search(String source, Ledger ledger) {
+    private void search(String source, long ledgerEpoch, long afterPosition, long endPosition) {
         searching = true;
-        ChunkRead.Builder read = ChunkRead.newBuilder()
-                .setContent(ChunkRead.Content.BODIES)
-                .setAfterPosition(ledger.getBodySearchPosition())
-                .setEndPosition(ledger.getEndPosition());
-        ChunkFetcher.fetch(context, scope, source, read, new ChunkFetcher.Sink() {
-            @Override
-            public void accept(List<LogChunk> chunks) {
-                chunks.forEach(chunk -> Protos.parse(BodyList.parser(), chunk.getBodies())
-                        .getBodiesList()
-                        .forEach(body -> offerBody(body, source)));
-            }
-
-            @Override
-            public void awaitCapacity(Runnable requestMore) {
-                commitLog.awaitAllApplied(requestMore);
-            }
-
-            @Override
-            public void finish(boolean isComplete) {
-                commitLog.awaitAllApplied(() -> finishSearch(new Search(source, ledger.getEpoch()), isComplete));
-            }
-        });
+        new BodySearch(
+                        context,
+                        scope,
+                        commitLog,
+                        appender,
+                        source,
+                        isComplete -> finishSearch(new Search(source, ledgerEpoch), afterPosition, isComplete))
+                .start(afterPosition, endPosition);
     }
 
-    private void offerBody(ByteString body, String source) {
-        StoredPayout payout =
-                state.findPayout(Protos.parse(PayoutRequest.parser(), body).getIdempotencyKey());
-        if (payout != null) {
-            appender.restoreBody(payout, body, GapStatus.RECOVERED, source);
-        }
-    }
-
-    private void finishSearch(Search search, boolean isComplete) {
+    private void finishSearch(Search search, long afterPosition, boolean isComplete) {
         searching = false;
         if (isComplete) {
-            completedSearches.add(search);
+            // An early search misses the original bodies of entries that an earlier failover had lost too.
+            if (afterPosition
+                    <= requireNonNull(state.getLedgers().find(search.ledgerEpoch()))
+                            .getBodySearchPosition()) {
+                completedSearches.add(search);
+            }
             readSources.add(search.source());
         } else {
             failedAtMs.put(search.source(), context.getMonotonicMs());

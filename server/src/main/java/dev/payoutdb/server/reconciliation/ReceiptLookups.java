@@ -52,6 +52,7 @@ final class ReceiptLookups {
     private long lastPassAtMs = ShardContext.NEVER_MS;
     private long lastUncertainCount;
     private boolean backgroundPassRunning;
+    private boolean hasCompletedPass;
 
     /** Creates the lookups. {@code mayReconstruct} is false while an original record may still be found. */
     ReceiptLookups(
@@ -72,6 +73,11 @@ final class ReceiptLookups {
 
     void start() {
         scope.repeat(CHECK_INTERVAL_MS, this::runPassIfDue);
+    }
+
+    /** Returns whether the provider has answered for every candidate at least once. */
+    boolean hasCompletedPass() {
+        return hasCompletedPass;
     }
 
     private void runPassIfDue() {
@@ -108,6 +114,7 @@ final class ReceiptLookups {
     private void continuePass(
             Deque<LongFunction<List<IndexEntry>>> indexes, long afterPosition, Consumer<Boolean> onFinished) {
         if (indexes.isEmpty()) {
+            hasCompletedPass = true;
             onFinished.accept(true);
             return;
         }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.reconciliation;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
@@ -88,6 +89,9 @@ final class ReceiptReader {
             }
             long previousEndPosition = commitLog.getEndPosition();
             onPage.accept(page.getReceiptsList());
+            page.getEncodedPagesList()
+                    .forEach(encoded -> onPage.accept(
+                            Protos.parse(ReceiptPage.parser(), encoded).getReceiptsList()));
             if (page.getNextCursor().isEmpty()) {
                 commitLog.awaitAllApplied(() -> onFinished.accept(true));
                 return;

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.reconciliation;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.GapStatus;
@@ -9,7 +10,7 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.commit.CommitLog;
 import dev.payoutdb.server.outbox.BatchMonitor;
 import dev.payoutdb.server.shard.ShardContext;
@@ -52,7 +53,7 @@ final class ReceiptVerifier {
                 state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
         int contradictionCount = 0;
         for (Receipt receipt : receipts) {
-            StoredPayout payout = state.findPayout(receipt.getIdempotencyKey());
+            StoredPayoutOrBuilder payout = state.findPayoutView(receipt.getIdempotencyKey());
             String explanation = payout == null
                     ? verifyUnknown(receipt, forcedEpoch, outcome)
                     : verifyKnown(receipt, payout, source, forcedEpoch != 0, outcome);
@@ -72,7 +73,7 @@ final class ReceiptVerifier {
 
     private @Nullable String verifyKnown(
             Receipt receipt,
-            StoredPayout payout,
+            StoredPayoutOrBuilder payout,
             String source,
             boolean hasUnknownRange,
             BatchOutcome.Builder outcome) {
@@ -80,8 +81,9 @@ final class ReceiptVerifier {
             return "receipt_id=%s is for other content than the payout with this key."
                     .formatted(receipt.getReceiptId());
         }
-        if (!receipt.getBody().isEmpty()) {
-            appender.restoreBody(payout, receipt.getBody(), GapStatus.RECONSTRUCTED, source);
+        if (!receipt.getBody().isEmpty() && payout.getGapStatus() == GapStatus.UNRESOLVED) {
+            appender.restoreBody(
+                    payout, receipt.getBody(), RequestHash.compute(receipt.getBody()), GapStatus.RECONSTRUCTED, source);
         }
         if (!payout.getReceiptId().isEmpty()) {
             boolean isResultEqual =

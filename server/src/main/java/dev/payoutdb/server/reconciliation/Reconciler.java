@@ -32,6 +32,8 @@ public final class Reconciler implements StateListener {
     /** How long after the promotion unresolved entries wait for further sources to show themselves. */
     private static final long SOURCE_WAIT_MS = 700;
 
+    private static final long SIGN_OFF_CHECK_INTERVAL_MS = 500;
+
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
@@ -88,6 +90,7 @@ public final class Reconciler implements StateListener {
         });
         bodyRecovery.start(this::onBodySourcesRead);
         lookups.start();
+        scope.repeat(SIGN_OFF_CHECK_INTERVAL_MS, this::onApplied);
         forcedRecovery.start();
         comparison.start();
     }
@@ -134,6 +137,7 @@ public final class Reconciler implements StateListener {
         ReceiptRead read = ReceiptRead.newBuilder()
                 .setStoredAfterPosition(afterPosition.orElseThrow())
                 .setIncludeBodies(includeBodies)
+                .setAcceptEncodedPages(true)
                 .build();
         for (String gateway : List.copyOf(remaining)) {
             reader.readStore(gateway, read, receipts -> verifier.verify(receipts, gateway), isComplete -> {
@@ -213,7 +217,9 @@ public final class Reconciler implements StateListener {
                 ledger.isEmpty() || !context.getTopology().isManualSignOff();
             default -> !context.getTopology().isManualSignOff();
         };
-        if (isAutomatic && appendedSignOffs.add(ledger.getEpoch())) {
+        // Without this wait, a sign-off while no gateway is up would freeze paid entries as unresolved.
+        boolean hasReadReceipts = ledger.countUnresolvedSettled() == 0 || lookups.hasCompletedPass();
+        if (isAutomatic && hasReadReceipts && appendedSignOffs.add(ledger.getEpoch())) {
             commitLog.awaitApplied(
                     commitLog.append(createStep(ledger, Step.SIGNED_OFF, LedgerUpdate.newBuilder())),
                     () -> appendedSignOffs.remove(ledger.getEpoch()));

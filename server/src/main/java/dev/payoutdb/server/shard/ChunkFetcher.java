@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Reads a range of a witness's or a node's log, several pages for each round trip. */
 public final class ChunkFetcher {
-    private static final int PAGES_PER_REQUEST = 16;
+    private static final int PAGES_PER_REQUEST = 12;
     private static final long PAGE_TIMEOUT_MS = 1_000;
     private static final int MAX_CONSECUTIVE_TIMEOUTS = 3;
 

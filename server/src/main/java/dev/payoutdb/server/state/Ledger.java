@@ -5,7 +5,6 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredLedger;
-import dev.payoutdb.core.proto.Total;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,11 +12,11 @@ import java.util.function.Predicate;
 /** The gap ledger of one promotion. Only the records of the log change it. */
 public final class Ledger {
     final StoredLedger.Builder row;
-    final List<Total> totals;
+    final TotalSet totals;
 
     Ledger(StoredLedger stored) {
         row = stored.toBuilder().clearTotals();
-        totals = new ArrayList<>(stored.getTotalsList());
+        totals = new TotalSet(stored.getTotalsList());
     }
 
     /** Returns the epoch that the promotion started, which identifies the ledger in its shard. */
@@ -46,7 +45,7 @@ public final class Ledger {
     }
 
     public boolean isEmpty() {
-        return totals.isEmpty();
+        return totals.count((_, _) -> true) == 0;
     }
 
     public boolean isPromoted() {
@@ -87,10 +86,7 @@ public final class Ledger {
     }
 
     private long countUnresolved(Predicate<PayoutState> stateFilter) {
-        return totals.stream()
-                .filter(total -> total.getGapStatus() == GapStatus.UNRESOLVED && stateFilter.test(total.getState()))
-                .mapToLong(Total::getCount)
-                .sum();
+        return totals.count((state, gapStatus) -> gapStatus == GapStatus.UNRESOLVED && stateFilter.test(state));
     }
 
     /** Explains what must happen before anyone can sign off. Unresolved entries are no obstacle. */
@@ -125,6 +121,6 @@ public final class Ledger {
     }
 
     public StoredLedger toStored() {
-        return row.clone().addAllTotals(totals).build();
+        return row.clone().addAllTotals(totals.toTotals()).build();
     }
 }

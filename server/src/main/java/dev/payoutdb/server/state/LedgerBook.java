@@ -25,6 +25,9 @@ public final class LedgerBook {
     /** The ledgers that are not signed off. Hot paths look at these alone. */
     private final List<Ledger> openLedgers = new ArrayList<>();
 
+    /** A changed ledger. A reconciliation updates the same one for every entry. */
+    private @Nullable Ledger lastUpdated;
+
     LedgerBook(PositionTable<StoredLedger> table) {
         this.table = table;
         table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
@@ -119,8 +122,11 @@ public final class LedgerBook {
 
     /** Returns the ledger of {@code epoch}, and marks it as changed. */
     Ledger getForUpdate(long epoch) {
-        changedEpochs.add(epoch);
-        return requireNonNull(ledgers.get(epoch), "The log names a ledger that no epoch start opened");
+        if (lastUpdated == null || lastUpdated.getEpoch() != epoch) {
+            changedEpochs.add(epoch);
+            lastUpdated = requireNonNull(ledgers.get(epoch), "The log names a ledger that no epoch start opened");
+        }
+        return lastUpdated;
     }
 
     /** Signs off {@code ledger} and freezes its totals, unless something blocks that. */
@@ -128,7 +134,7 @@ public final class LedgerBook {
         if (ledger.isSignedOff() || !ledger.getSignOffBlockers().isEmpty()) {
             return;
         }
-        ledger.row.setSignedOffAtMs(timestampMs).addAllSignedOffTotals(ledger.totals);
+        ledger.row.setSignedOffAtMs(timestampMs).addAllSignedOffTotals(ledger.totals.toTotals());
         if (operator != null) {
             ledger.row.setSignedOffBy(operator);
         }
@@ -139,5 +145,6 @@ public final class LedgerBook {
         changedEpochs.forEach(
                 epoch -> table.put(epoch, requireNonNull(ledgers.get(epoch)).toStored()));
         changedEpochs.clear();
+        lastUpdated = null;
     }
 }

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.RecoveredBody;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
 
 /** Applies the records that open, fill and sign off gap ledgers. */
@@ -18,12 +19,12 @@ final class LedgerTransitions {
     private static final int MAX_LISTED_CONTRADICTIONS = 100;
 
     private final ShardState state;
-    private final PayoutWriter writer;
+    private final PayoutUpdater updater;
     private final OutboxTransitions outbox;
 
-    LedgerTransitions(ShardState state, PayoutWriter writer, OutboxTransitions outbox) {
+    LedgerTransitions(ShardState state, PayoutUpdater updater, OutboxTransitions outbox) {
         this.state = state;
-        this.writer = writer;
+        this.updater = updater;
         this.outbox = outbox;
     }
 
@@ -61,18 +62,18 @@ final class LedgerTransitions {
     }
 
     private void openEntry(Ledger ledger, IndexEntry entry, RecordStamp stamp) {
-        StoredPayout payout = state.getPayout(entry.idempotencyKey());
+        StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
         if (PayoutRules.getEntryPosition(payout, ledger.getEpoch()) != 0) {
             return;
         }
-        StoredPayout.Builder opened = payout.toBuilder()
-                .setGapStatus(GapStatus.UNRESOLVED)
-                .clearGapSource()
-                .addLedgers(createMembership(ledger.getEpoch(), entry.position()));
-        if (!payout.getBody().isEmpty()) {
-            opened.clearBody().setWithheldBody(payout.getBody());
-        }
-        writer.update(payout, opened, stamp);
+        updater.update(payout, stamp, row -> {
+            row.setGapStatus(GapStatus.UNRESOLVED)
+                    .clearGapSource()
+                    .addLedgers(createMembership(ledger.getEpoch(), entry.position()));
+            if (!row.getBody().isEmpty()) {
+                row.setWithheldBody(row.getBody()).clearBody();
+            }
+        });
         ledger.row.setBodySearchPosition(Math.min(ledger.getBodySearchPosition(), payout.getCommitPosition() - 1));
     }
 
@@ -94,19 +95,22 @@ final class LedgerTransitions {
 
     /** Restores a body. If {@code body} is empty, this record is in a later gap, whose epoch start reopens the entry. */
     void applyRecoveredBody(RecoveredBody recovered, ByteString body, RecordStamp stamp) {
-        StoredPayout payout = state.getPayout(recovered.getIdempotencyKey());
+        StoredPayoutOrBuilder payout = state.getPayoutView(recovered.getIdempotencyKey());
         if (payout.getGapStatus() != GapStatus.UNRESOLVED) {
             return;
         }
-        StoredPayout.Builder restored =
-                payout.toBuilder().setGapStatus(recovered.getStatus()).setGapSource(recovered.getSource());
-        if (!body.isEmpty()) {
-            restored.setBody(body).clearWithheldBody();
-        }
-        writer.update(payout, restored, stamp);
+        updater.update(payout, stamp, row -> {
+            row.setGapStatus(recovered.getStatus()).setGapSource(recovered.getSource());
+            if (!body.isEmpty()) {
+                row.setBody(body).clearWithheldBody();
+            }
+        });
         state.tables.positions.append(stamp.position(), payout.getEvidence().getIdempotencyKey());
-        for (LedgerMembership membership : payout.getLedgersList()) {
-            state.ledgers.getForUpdate(membership.getLedgerEpoch()).row.setLastBodyPosition(stamp.position());
+        for (int index = 0; index < payout.getLedgersCount(); index++) {
+            state.ledgers
+                    .getForUpdate(payout.getLedgers(index).getLedgerEpoch())
+                    .row
+                    .setLastBodyPosition(stamp.position());
         }
     }
 

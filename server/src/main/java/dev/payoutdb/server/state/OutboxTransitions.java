@@ -7,17 +7,17 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredBatch;
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
 
 /** Applies the records that move a payout toward the bank: batches, outcomes, receipts and resolutions. */
 final class OutboxTransitions {
     private final ShardState state;
-    private final PayoutWriter writer;
+    private final PayoutUpdater updater;
 
-    OutboxTransitions(ShardState state, PayoutWriter writer) {
+    OutboxTransitions(ShardState state, PayoutUpdater updater) {
         this.state = state;
-        this.writer = writer;
+        this.updater = updater;
     }
 
     /** Admits only the members that are sendable now, because earlier records may have overtaken the primary's choice. */
@@ -27,9 +27,9 @@ final class OutboxTransitions {
         }
         OutboxBatch.Builder admitted = batch.toBuilder().clearIdempotencyKeys();
         for (String key : batch.getIdempotencyKeysList()) {
-            StoredPayout payout = state.getPayout(key);
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
             if (PayoutRules.isSendable(payout)) {
-                writer.setBatchPosition(payout, stamp.position(), stamp);
+                updater.setBatchPosition(payout, stamp.position(), stamp);
                 admitted.addIdempotencyKeys(key);
             }
         }
@@ -75,85 +75,84 @@ final class OutboxTransitions {
     }
 
     private void markUncertain(String key, RecordStamp stamp) {
-        StoredPayout payout = state.getPayout(key);
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
         if (payout.getState() == PayoutState.PENDING) {
-            writer.update(payout, payout.toBuilder().setState(PayoutState.UNCERTAIN), stamp);
+            updater.update(payout, stamp, row -> row.setState(PayoutState.UNCERTAIN));
         }
     }
 
     /** Takes a payout out of every batch for good, because a source reports an arrival that the log cannot explain. */
     void withholdContradicted(String key, RecordStamp stamp) {
-        StoredPayout payout = state.findPayout(key);
+        StoredPayoutOrBuilder payout = state.findPayoutView(key);
         if (payout != null
                 && (payout.getState() == PayoutState.PENDING || payout.getState() == PayoutState.UNCERTAIN)) {
-            writer.update(
-                    payout, payout.toBuilder().setState(PayoutState.UNCERTAIN).setBatchPosition(0), stamp);
+            updater.update(
+                    payout, stamp, row -> row.setState(PayoutState.UNCERTAIN).setBatchPosition(0));
         }
     }
 
     /** Returns a payout that {@code batchPosition} never sent to the outbox. */
     private void releaseMember(String key, long batchPosition, RecordStamp stamp) {
-        StoredPayout payout = state.getPayout(key);
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
         if (payout.getBatchPosition() != batchPosition || !payout.getReceiptId().isEmpty()) {
             return;
         }
         if (payout.getState() == PayoutState.CANCELLED
                 || payout.getState() == PayoutState.PAID
                 || payout.getState() == PayoutState.DECLINED) {
-            writer.setBatchPosition(payout, 0, stamp);
+            updater.setBatchPosition(payout, 0, stamp);
             return;
         }
-        StoredPayout original = state.findReplacedPayout(payout.getEvidence());
+        StoredPayoutOrBuilder original = state.findReplacedPayout(payout.getEvidence());
         PayoutState next = original != null && original.getState() == PayoutState.PAID
                 ? PayoutState.CANCELLED
                 : PayoutState.PENDING;
         if (next == payout.getState()) {
-            writer.setBatchPosition(payout, 0, stamp);
+            updater.setBatchPosition(payout, 0, stamp);
         } else {
-            writer.update(payout, payout.toBuilder().setState(next).setBatchPosition(0), stamp);
+            updater.update(payout, stamp, row -> row.setState(next).setBatchPosition(0));
         }
     }
 
     private void applyReceipt(Receipt receipt, RecordStamp stamp) {
-        StoredPayout payout = state.getPayout(receipt.getIdempotencyKey());
+        StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
         if (!payout.getReceiptId().isEmpty()) {
             return;
         }
         PayoutState result = receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID;
         boolean isFinal = payout.getState() == PayoutState.PAID || payout.getState() == PayoutState.DECLINED;
-        writer.update(
+        boolean isLate = payout.hasResolvedBy() && payout.getState() != result;
+        updater.update(
                 payout,
-                payout.toBuilder()
-                        .setState(isFinal ? payout.getState() : result)
+                stamp,
+                row -> row.setState(isFinal ? payout.getState() : result)
                         .setReceiptId(receipt.getReceiptId())
-                        .setLateReceipt(payout.hasResolvedBy() && payout.getState() != result),
-                stamp);
+                        .setLateReceipt(isLate));
         if (result == PayoutState.PAID) {
             cancelUnsentReplacement(payout, stamp);
         }
     }
 
     /** Stops the newest payout in the chain of replacements of {@code original}, which turned out to be paid. */
-    private void cancelUnsentReplacement(StoredPayout original, RecordStamp stamp) {
-        StoredPayout replacement = original;
+    private void cancelUnsentReplacement(StoredPayoutOrBuilder original, RecordStamp stamp) {
+        StoredPayoutOrBuilder replacement = original;
         while (!replacement.getReplacedBy().isEmpty()) {
-            replacement = state.getPayout(replacement.getReplacedBy());
+            replacement = state.getPayoutView(replacement.getReplacedBy());
             if (PayoutRules.isProvenUnsent(replacement)) {
-                writer.update(replacement, replacement.toBuilder().setState(PayoutState.CANCELLED), stamp);
+                updater.update(replacement, stamp, row -> row.setState(PayoutState.CANCELLED));
             }
         }
     }
 
     void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
-        StoredPayout payout = state.getPayout(resolution.getIdempotencyKey());
+        StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
         if (payout.getVersion() == resolution.getExpectedVersion() && PayoutRules.isResolvable(payout)) {
-            writer.update(
+            updater.update(
                     payout,
-                    payout.toBuilder()
-                            .setState(resolution.getState())
+                    stamp,
+                    row -> row.setState(resolution.getState())
                             .setResolvedBy(operator)
-                            .setBankConfirmation(resolution.getBankConfirmation()),
-                    stamp);
+                            .setBankConfirmation(resolution.getBankConfirmation()));
         }
     }
 }

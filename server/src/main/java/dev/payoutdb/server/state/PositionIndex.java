@@ -58,8 +58,13 @@ final class PositionIndex implements WriteBackTable {
     }
 
     @Override
-    public int getDirtyRowCount() {
-        return pages.getDirtyRowCount();
+    public long getDirtyBytes() {
+        return pages.getDirtyBytes();
+    }
+
+    @Override
+    public void dropFrozenGeneration() {
+        pages.dropFrozenGeneration();
     }
 
     @Override

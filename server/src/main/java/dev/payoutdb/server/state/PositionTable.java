@@ -17,6 +17,8 @@ final class PositionTable<V> implements WriteBackTable {
     /** A put, or a delete if {@code row} is null. {@code inserted} means that no older generation has the row. */
     private record Change<V>(@Nullable V row, boolean inserted) {}
 
+    private static final int ENTRY_BYTES = 80;
+
     private final KeyValueStore store;
     private final byte prefix;
     private final Function<V, byte[]> encoder;
@@ -94,8 +96,13 @@ final class PositionTable<V> implements WriteBackTable {
     }
 
     @Override
-    public int getDirtyRowCount() {
-        return dirty.size();
+    public long getDirtyBytes() {
+        return (long) dirty.size() * ENTRY_BYTES;
+    }
+
+    @Override
+    public void dropFrozenGeneration() {
+        frozen = new TreeMap<>();
     }
 
     @Override

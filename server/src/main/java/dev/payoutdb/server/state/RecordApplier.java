@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Attribution;
-import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.ClaimFence;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogChunk;
@@ -13,11 +12,11 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.Iterator;
 import java.util.function.Supplier;
 
@@ -27,19 +26,20 @@ import java.util.function.Supplier;
  */
 final class RecordApplier {
     private final ShardState state;
-    private final PayoutWriter writer;
+    private final PayoutUpdater updater;
     private final OutboxTransitions outbox;
     private final LedgerTransitions ledgers;
 
     RecordApplier(ShardState state) {
         this.state = state;
-        writer = new PayoutWriter(state);
-        outbox = new OutboxTransitions(state, writer);
-        ledgers = new LedgerTransitions(state, writer, outbox);
+        updater = new PayoutUpdater(state);
+        outbox = new OutboxTransitions(state, updater);
+        ledgers = new LedgerTransitions(state, updater, outbox);
     }
 
-    /** Applies {@code chunk}. Returns false if it is an epoch start with work left, which must be applied again. */
-    boolean applyChunk(LogChunk chunk) {
+    /** Applies a chunk. Returns false if it is an epoch start with work left, which must be applied again. */
+    boolean applyChunk(CommittedChunks.ParsedChunk parsed) {
+        LogChunk chunk = parsed.chunk();
         StateHeader.Builder header = state.tables.header;
         checkState(
                 chunk.getFirstPosition() == header.getApplied().getPosition() + 1,
@@ -49,13 +49,10 @@ final class RecordApplier {
         if (chunk.getBodiesMissing() && header.getFirstBodilessPosition() == 0) {
             header.setFirstBodilessPosition(chunk.getFirstPosition());
         }
-        Iterator<ByteString> storedBodies = Protos.parse(BodyList.parser(), chunk.getBodies())
-                .getBodiesList()
-                .iterator();
+        Iterator<ByteString> storedBodies = parsed.bodies().iterator();
         Supplier<ByteString> bodies = chunk.getBodiesMissing() ? () -> ByteString.EMPTY : storedBodies::next;
         long position = chunk.getFirstPosition();
-        for (LogRecord record :
-                Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList()) {
+        for (LogRecord record : parsed.records()) {
             RecordStamp stamp = new RecordStamp(chunk.getEpoch(), position++, chunk.getTimestampMs());
             switch (record.getKindCase()) {
                 case CLAIM -> applyClaim(record.getClaim(), stamp);
@@ -83,7 +80,7 @@ final class RecordApplier {
 
     /** The primary appends a claim or a payout only for a key that has none, so neither is looked up here. */
     private void applyClaim(KeyClaim claim, RecordStamp stamp) {
-        state.tables.claims.put(claim.getIdempotencyKey(), claim.getAccountId());
+        state.tables.claims.add(claim.getIdempotencyKey(), claim.getAccountId());
         for (StateListener listener : state.getListeners()) {
             listener.onClaimAdded(claim.getIdempotencyKey(), stamp.position());
         }
@@ -92,9 +89,9 @@ final class RecordApplier {
     private void applyPayout(PayoutEvidence evidence, ByteString body, RecordStamp stamp) {
         StoredPayout.Builder payout =
                 StoredPayout.newBuilder().setEvidence(evidence).setBody(body).setState(PayoutState.PENDING);
-        StoredPayout original = state.findReplacedPayout(evidence);
+        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
         if (original != null) {
-            writer.update(original, original.toBuilder().setReplacedBy(evidence.getIdempotencyKey()), stamp);
+            updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
             if (original.getState() == PayoutState.PAID) {
                 // A late receipt overtook the replacement.
                 payout.setState(PayoutState.CANCELLED);
@@ -104,7 +101,7 @@ final class RecordApplier {
             // Its receipt follows in the next record. Until then it must not look unsent.
             ledgers.addForcedEntry(payout.setState(PayoutState.UNCERTAIN), stamp);
         }
-        writer.insert(payout, stamp);
+        updater.insert(payout, stamp);
     }
 
     private void applyOperatorAction(OperatorAction action, RecordStamp stamp) {

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard. Everything outside this package only reads it. */
 public final class ShardState implements StateView {
+    private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
+
     private final KeyValueStore store;
     private final String clusterId;
     private final int shard;
@@ -107,9 +110,20 @@ public final class ShardState implements StateView {
         return reloading ? null : tables.payouts.find(idempotencyKey);
     }
 
+    /** As {@link #findPayout}, without a copy. The next applied record may change the result. */
+    public @Nullable StoredPayoutOrBuilder findPayoutView(String idempotencyKey) {
+        StoredPayout.Builder dirty = tables.payouts.findDirty(idempotencyKey);
+        return dirty == null ? tables.payouts.findClean(idempotencyKey) : dirty;
+    }
+
+    /** As {@link #getPayout}, without a copy. The next applied record may change the result. */
+    public StoredPayoutOrBuilder getPayoutView(String idempotencyKey) {
+        return requireNonNull(findPayoutView(idempotencyKey), MISSING_PAYOUT);
+    }
+
     /** Returns a payout that an index or a record names. */
     public StoredPayout getPayout(String idempotencyKey) {
-        return requireNonNull(findPayout(idempotencyKey), "An index or a record names a payout that the state lacks");
+        return requireNonNull(findPayout(idempotencyKey), MISSING_PAYOUT);
     }
 
     @Override
@@ -123,8 +137,9 @@ public final class ShardState implements StateView {
     }
 
     /** Returns the payout that {@code replacement} names in {@code replaces}. */
-    public @Nullable StoredPayout findReplacedPayout(PayoutEvidence replacement) {
-        return replacement.getReplaces().isEmpty() ? null : findPayout(replacement.getReplaces());
+    @Nullable
+    StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {
+        return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
     }
 
     public LedgerBook getLedgers() {

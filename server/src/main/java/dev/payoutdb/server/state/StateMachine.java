@@ -1,6 +1,5 @@
 package dev.payoutdb.server.state;
 
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
@@ -8,6 +7,7 @@ import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -19,10 +19,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
-    private static final int SLICE_BYTES = 256 << 10;
 
-    /** About 60 MiB of heap. A gap of 50,000 payouts fits, and so is reconciled without a read from the store. */
-    private static final int MAX_DIRTY_ROWS = 200_000;
+    /** By default a gap of 50,000 payouts fits one generation, and is reconciled without a read from the store. */
+    private static final int GAP_GENERATION_FACTOR = 3;
 
     private final Environment environment;
     private final KeyValueStore store;
@@ -30,6 +29,12 @@ public final class StateMachine {
     private final ShardState state;
     private final RecordApplier applier;
     private final List<Runnable> idleWaiters = new ArrayList<>();
+    private CommittedChunks chunks;
+    private boolean holdsGap;
+
+    /** Whether the present gap has outgrown its generation. The rest of it uses ordinary ones, to bound the heap. */
+    private boolean gapSpilled;
+
     private long writtenPosition;
     private long flushedPosition;
     private long lastWriteAtMs;
@@ -60,6 +65,7 @@ public final class StateMachine {
         log.markCommitted(Math.max(log.getCommittedPosition(), position));
         writtenPosition = position;
         flushedPosition = position;
+        chunks = new CommittedChunks(environment.loop(), log, position, () -> commitThrough(0));
     }
 
     public ShardState getState() {
@@ -78,15 +84,19 @@ public final class StateMachine {
 
     private void applySlice() {
         applyScheduled = false;
-        if (stopped || state.isReloading() || !hasBacklog() || (writing && isGenerationFull())) {
+        if (stopped || state.isReloading() || !hasBacklog() || chunks.isWaiting() || (writing && isGenerationFull())) {
             return;
         }
         // Listeners may commit more, and must not re-enter this method.
         applyScheduled = true;
-        for (LogChunk chunk : log.read(state.getApplied().getPosition(), log.getCommittedPosition(), SLICE_BYTES)) {
-            if (!applier.applyChunk(chunk)) {
-                break;
-            }
+        Deque<CommittedChunks.ParsedChunk> slice = chunks.getSlice();
+        while (!slice.isEmpty() && applier.applyChunk(slice.getFirst())) {
+            slice.removeFirst();
+        }
+        if (state.isReadable()) {
+            gapSpilled = false;
+        } else if (!gapSpilled && !writing) {
+            holdsGap = true;
         }
         if (isGenerationFull()) {
             writeGeneration();
@@ -103,14 +113,19 @@ public final class StateMachine {
     }
 
     private boolean isGenerationFull() {
-        return state.tables.getDirtyRowCount() >= MAX_DIRTY_ROWS;
+        return state.tables.getDirtyBytes()
+                >= environment.getSetting(Setting.STATE_GENERATION_BYTES) * (holdsGap ? GAP_GENERATION_FACTOR : 1);
     }
 
     /** Writes the changed rows if they are old enough. During a reconciliation they are about to change again. */
     public void writeIfDue() {
+        if (!state.isReadable()) {
+            lastWriteAtMs = environment.loop().monotonicMillis();
+            return;
+        }
         boolean isDue = environment.loop().monotonicMillis() - lastWriteAtMs
                 >= environment.getSetting(Setting.STATE_WRITE_INTERVAL_MS);
-        if (isDue && state.isReadable() && state.getApplied().getPosition() > writtenPosition) {
+        if (isDue && state.getApplied().getPosition() > writtenPosition) {
             writeGeneration();
         }
     }
@@ -120,6 +135,9 @@ public final class StateMachine {
             return;
         }
         writing = true;
+        boolean isLarge = isGenerationFull() || holdsGap;
+        gapSpilled = !state.isReadable();
+        holdsGap = false;
         long position = state.getApplied().getPosition();
         boolean flush = position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
         Supplier<List<Mutation>> generation = state.freezeGeneration();
@@ -132,7 +150,13 @@ public final class StateMachine {
                                 store.flush();
                             }
                         },
-                        () -> finishWrite(position, flush));
+                        () -> { // A small generation stays as a cache of the rows that are most likely to be read and
+                            // changed.
+                            if (isLarge) {
+                                state.tables.dropFrozenGeneration();
+                            }
+                            finishWrite(position, flush);
+                        });
     }
 
     private void finishWrite(long position, boolean flushed) {

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The layout of a shard's state in the key-value store. */
@@ -24,9 +25,14 @@ final class StateTables {
     /** Sorts after every table, so that a snapshot that was loaded only in part has no header. */
     static final byte[] HEADER_KEY = {'z'};
 
-    final RowTable<StoredAccount> accounts;
-    final RowTable<String> claims;
-    final RowTable<StoredPayout> payouts;
+    // Estimates of the heap that a changed row takes, with its key and without a body.
+    private static final int ACCOUNT_BYTES = 200;
+    private static final int CLAIM_BYTES = 150;
+    private static final int PAYOUT_BYTES = 600;
+
+    final RowTable<Account, StoredAccount> accounts;
+    final RowTable<String, String> claims;
+    final RowTable<StoredPayout.Builder, StoredPayout> payouts;
     final PositionIndex positions;
 
     /** The keys of pending payouts, by commit position. */
@@ -44,16 +50,40 @@ final class StateTables {
 
     StateTables(KeyValueStore store, String clusterId, int shard) {
         accounts = new RowTable<>(
-                store, 'a', StoredAccount::toByteArray, bytes -> Protos.parse(StoredAccount.parser(), bytes));
+                store,
+                'a',
+                new RowTable.Codec<>(
+                        Account::toStored,
+                        Account::new,
+                        StoredAccount::toByteArray,
+                        bytes -> Protos.parse(StoredAccount.parser(), bytes),
+                        _ -> ACCOUNT_BYTES));
         batches = new PositionTable<>(
                 store, 'b', StoredBatch::toByteArray, bytes -> Protos.parse(StoredBatch.parser(), bytes));
-        claims = new RowTable<>(store, 'c', StateTables::encodeString, StateTables::decodeString);
+        claims = new RowTable<>(
+                store,
+                'c',
+                new RowTable.Codec<>(
+                        Function.identity(),
+                        Function.identity(),
+                        StateTables::encodeString,
+                        StateTables::decodeString,
+                        _ -> CLAIM_BYTES));
         positions = new PositionIndex(store, 'i');
         ledgers = new PositionTable<>(
                 store, 'l', StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
         pending = new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString);
         payouts = new RowTable<>(
-                store, 'p', StoredPayout::toByteArray, bytes -> Protos.parse(StoredPayout.parser(), bytes));
+                store,
+                'p',
+                new RowTable.Codec<>(
+                        StoredPayout.Builder::build,
+                        StoredPayout::toBuilder,
+                        StoredPayout::toByteArray,
+                        bytes -> Protos.parse(StoredPayout.parser(), bytes),
+                        payout -> PAYOUT_BYTES
+                                + payout.getBody().size()
+                                + payout.getWithheldBody().size()));
         awaitingReceipt = new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString);
         actions = new PositionTable<>(
                 store,
@@ -88,12 +118,16 @@ final class StateTables {
         return header.toBuilder();
     }
 
-    int getDirtyRowCount() {
-        int rowCount = 0;
+    long getDirtyBytes() {
+        long byteCount = 0;
         for (WriteBackTable table : tables) {
-            rowCount += table.getDirtyRowCount();
+            byteCount += table.getDirtyBytes();
         }
-        return rowCount;
+        return byteCount;
+    }
+
+    void dropFrozenGeneration() {
+        tables.forEach(WriteBackTable::dropFrozenGeneration);
     }
 
     /** Freezes all changes, and returns their encoder, which may run on another thread. */

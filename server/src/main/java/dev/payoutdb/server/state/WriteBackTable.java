@@ -9,11 +9,15 @@ import java.util.function.Consumer;
  * into one generation, so that they cost one write.
  */
 interface WriteBackTable {
-    int getDirtyRowCount();
+    /** Returns an estimate of the heap that the open generation takes. */
+    long getDirtyBytes();
 
     /**
      * Starts a new generation, and returns the encoder of the old one, which may run on another thread. The old
      * generation stays readable until the next call, by which time it must be in the store.
      */
     Consumer<List<Mutation>> freezeGeneration();
+
+    /** Frees the old generation, which must be in the store. */
+    void dropFrozenGeneration();
 }

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.RecoveredBody;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.commit.CommitLog;
 import dev.payoutdb.server.state.ShardState;
 import dev.payoutdb.server.state.StateListener;
@@ -94,19 +95,19 @@ public final class PayoutAppender implements StateListener {
         return position;
     }
 
-    /** Restores the body of an unresolved payout if it matches the witnessed hash. Returns the position, or 0. */
-    public long restoreBody(StoredPayout payout, ByteString body, GapStatus status, String source) {
-        if (payout.getGapStatus() != GapStatus.UNRESOLVED
-                || !RequestHash.compute(body).equals(payout.getEvidence().getRequestHash())) {
-            return 0;
+    /** Restores the body of an unresolved payout if {@code bodyHash}, the hash of {@code body}, is the witnessed one. */
+    public void restoreBody(
+            StoredPayoutOrBuilder payout, ByteString body, ByteString bodyHash, GapStatus status, String source) {
+        if (payout.getGapStatus() == GapStatus.UNRESOLVED
+                && bodyHash.equals(payout.getEvidence().getRequestHash())) {
+            commitLog.append(
+                    LogRecord.newBuilder()
+                            .setRecoveredBody(RecoveredBody.newBuilder()
+                                    .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
+                                    .setStatus(status)
+                                    .setSource(source)),
+                    body);
         }
-        return commitLog.append(
-                LogRecord.newBuilder()
-                        .setRecoveredBody(RecoveredBody.newBuilder()
-                                .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
-                                .setStatus(status)
-                                .setSource(source)),
-                body);
     }
 
     @Override
@@ -115,7 +116,7 @@ public final class PayoutAppender implements StateListener {
     }
 
     @Override
-    public void onPayoutChanged(StoredPayout payout, long position) {
+    public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
         if (payout.getCommitPosition() == position) {
             unappliedPayouts.remove(payout.getEvidence().getIdempotencyKey());
             unappliedReplacedKeys.remove(payout.getEvidence().getReplaces());

@@ -125,7 +125,12 @@ public final class WriteHandler {
         }
         StoredPayout existing = state.findPayout(key);
         if (existing != null) {
-            appender.restoreBody(existing, write.getBody(), GapStatus.RECOVERED, CLIENT_SOURCE);
+            appender.restoreBody(
+                    existing,
+                    write.getBody(),
+                    RequestHash.compute(write.getBody()),
+                    GapStatus.RECOVERED,
+                    CLIENT_SOURCE);
             return () -> compareWithExisting(key, write.getBody());
         }
         if (write.getClaimEpoch() < getMinimumClaimEpoch(key)) {

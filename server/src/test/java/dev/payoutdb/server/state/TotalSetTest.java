@@ -1,17 +1,16 @@
-package dev.payoutdb.core.payout;
+package dev.payoutdb.server.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.Total;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class TotalsTest {
+class TotalSetTest {
     private static final long LARGEST_AMOUNT = (1L << 53) - 1;
 
     @Test
@@ -20,16 +19,16 @@ class TotalsTest {
                 .setCurrency("USD")
                 .setAmountMinor(LARGEST_AMOUNT)
                 .build();
-        List<Total> totals = new ArrayList<>();
+        TotalSet totals = new TotalSet(List.of());
         for (int count = 1; count <= 5_000; count++) {
-            Totals.add(totals, payout, PayoutState.PAID, GapStatus.RECOVERED, 1);
-            assertThat(Totals.getAmount(totals.getFirst())).isEqualTo(multiplyLargestAmount(count));
+            totals.add(payout, PayoutState.PAID, GapStatus.RECOVERED, 1);
+            assertThat(Totals.getAmount(totals.toTotals().getFirst())).isEqualTo(multiplyLargestAmount(count));
         }
         for (int count = 5_000; count >= 1; count--) {
-            assertThat(Totals.getAmount(totals.getFirst())).isEqualTo(multiplyLargestAmount(count));
-            Totals.add(totals, payout, PayoutState.PAID, GapStatus.RECOVERED, -1);
+            assertThat(Totals.getAmount(totals.toTotals().getFirst())).isEqualTo(multiplyLargestAmount(count));
+            totals.add(payout, PayoutState.PAID, GapStatus.RECOVERED, -1);
         }
-        assertThat(totals).isEmpty();
+        assertThat(totals.toTotals()).isEmpty();
     }
 
     private static BigInteger multiplyLargestAmount(int count) {

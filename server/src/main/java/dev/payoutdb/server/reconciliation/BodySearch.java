@@ -1,0 +1,123 @@
+package dev.payoutdb.server.reconciliation;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.ChunkRead;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.commit.CommitLog;
+import dev.payoutdb.server.shard.ChunkFetcher;
+import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.writes.PayoutAppender;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one range of one source, and restores the bodies that match unresolved entries. Bodies are parsed and hashed on
+ * other threads. The read may begin before the epoch start is applied, and so overlaps the application of the gap.
+ */
+final class BodySearch implements ChunkFetcher.Sink {
+
+    private record Candidate(String idempotencyKey, ByteString requestHash, ByteString body) {}
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final String source;
+    private final Consumer<Boolean> onFinished;
+    private int unprocessedPageCount;
+    private @Nullable Runnable afterPages;
+
+    /** Creates a search. {@code onFinished} learns whether the whole range was read, once all it found is applied. */
+    BodySearch(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            String source,
+            Consumer<Boolean> onFinished) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        this.source = source;
+        this.onFinished = onFinished;
+    }
+
+    void start(long afterPosition, long endPosition) {
+        ChunkFetcher.fetch(
+                context,
+                scope,
+                source,
+                ChunkRead.newBuilder()
+                        .setContent(ChunkRead.Content.BODIES)
+                        .setAfterPosition(afterPosition)
+                        .setEndPosition(endPosition),
+                this);
+    }
+
+    @Override
+    public void accept(List<LogChunk> chunks) {
+        unprocessedPageCount++;
+        List<Candidate> candidates = new ArrayList<>();
+        // The timer keeps the pages that waited for the epoch start from blocking the loop together.
+        context.environment()
+                .loop()
+                .executeBlocking(
+                        () -> decode(chunks, candidates),
+                        scope.guard(() ->
+                                commitLog.awaitEpochStart(() -> scope.schedule(0, () -> restoreMatches(candidates)))));
+    }
+
+    private static void decode(List<LogChunk> chunks, List<Candidate> candidates) {
+        for (LogChunk chunk : chunks) {
+            for (ByteString body :
+                    Protos.parse(BodyList.parser(), chunk.getBodies()).getBodiesList()) {
+                candidates.add(new Candidate(
+                        Protos.parse(PayoutRequest.parser(), body).getIdempotencyKey(),
+                        RequestHash.compute(body),
+                        body));
+            }
+        }
+    }
+
+    private void restoreMatches(List<Candidate> candidates) {
+        for (Candidate candidate : candidates) {
+            StoredPayoutOrBuilder payout = context.getState().findPayoutView(candidate.idempotencyKey());
+            if (payout != null) {
+                appender.restoreBody(payout, candidate.body(), candidate.requestHash(), GapStatus.RECOVERED, source);
+            }
+        }
+        commitLog.flushNow();
+        unprocessedPageCount--;
+        continueIfProcessed();
+    }
+
+    @Override
+    public void awaitCapacity(Runnable requestMore) {
+        afterPages = requestMore;
+        continueIfProcessed();
+    }
+
+    @Override
+    public void finish(boolean isComplete) {
+        afterPages = () -> onFinished.accept(isComplete);
+        continueIfProcessed();
+    }
+
+    private void continueIfProcessed() {
+        Runnable next = afterPages;
+        if (next != null && unprocessedPageCount == 0) {
+            afterPages = null;
+            commitLog.awaitAllApplied(next);
+        }
+    }
+}
