@@ -5,7 +5,7 @@
 The routers must answer 200,000 single reads a second at a low CPU cost, take batches of 10,000 on the same threads,
 stay within a capped heap, and give operators lists across shards that never hide a missing one.
 
-All figures are from one 32-core machine that other work held at a load average of 100 to 210. CPU times are therefore
+All figures are from one 32-core machine that other work held at a load average of 60 to 210. CPU times are therefore
 high and wall times much too high. They show proportions, and are not headline results.
 
 ## The hot path
@@ -33,9 +33,12 @@ With `wrk -t1 -c128` against one loop, in three alternating runs of 5 s, the loo
 | `GET /v1/credential`: HTTP, token check and metrics, no node | 6.8 to 9.7 | 10.7 to 13.0 |
 | `GET /v1/payouts/{key}?account_id=…&max_staleness_ms=5000`, 100,000 keys | 23.3 to 27.8 | 17.3 to 18.0 |
 
-So JSON and the token check are under 2 µs of about 42. The socket calls, Netty's HTTP codec and the round trip to the
-node are the rest. A flight recording had only 88 samples, and showed no single hot method. Further gains need fewer
-system calls for each read, not faster JSON. This needs repeating on an idle machine.
+A second series, at a load average of about 60 and with one shard, was no better: 10.0 to 10.9 µs and 13.7 to 15.8 µs
+without a node, and 24.7 to 34.5 µs and 19.4 to 21.5 µs for the read.
+
+So JSON and the token check are under 2 µs of more than 40, and faster JSON would gain little. The socket calls, Netty's
+HTTP codec and the router's exchange with the node are the rest. A flight recording had only 88 samples, too few to
+divide that rest. This needs repeating on an idle machine.
 
 ## Large requests
 
