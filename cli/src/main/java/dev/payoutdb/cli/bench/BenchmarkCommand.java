@@ -81,7 +81,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            defaultValue = "1024",
+            defaultValue = "4096",
             description =
                     "The most connections to a router, for reads and again for writes. Default: ${DEFAULT-VALUE}.")
     int connectionCount;

@@ -1,0 +1,33 @@
+# The load generator's HTTP client
+
+**Problem.** One process has to offer 100,000 reads/s, or 120,000 payouts/s in batches, on schedule. In the first
+failover benchmark the generator was 20 s behind its schedule at 10,000 reads/s.
+
+**Measurement.** Against a stub server on loopback that answers at once, with six event loops and 1,024 connections, 8 s
+after a warm-up of 15 s. The 32 cores were shared with other builds (load average 45 to 60), and each row is one run.
+
+| Client | Offered | Answered | p99 behind schedule | CPU for each answer |
+|---|---|---|---|---|
+| Vert.x `HttpClient`, at most 200 arrivals a turn (70f87b8) | 120,000 reads/s | 38,000/s | 16.6 s | 52 µs |
+| Netty `FixedChannelPool` with a preformatted request, 2 ms a turn (f8f4991) | 120,000 reads/s | 118,000/s | 80 ms | 31 µs |
+| The same, four loops, batches of 500 | 120,000 payouts/s | 111,000/s of 114,000/s drawn | 2.8 ms | 8 µs |
+
+The first two rows differ in the client and in the turn limit, which were not measured apart. At 120,000 reads/s the
+Netty client still dropped 4% at its limit on requests in flight. At 10,000 reads/s its p99 was 1.3 ms from schedule to
+answer, which is the floor of what a benchmark can report.
+
+**Wrong guesses.**
+
+- The pool looked like the whole cause. The first runs after the rewrite were no faster (20,000 answers/s), because at a
+  load average of 80 to 200 the stub's threads each got 5% of a core. Most of a cold generator's CPU is the C2 compiler.
+  Reports now warn when the load was not offered in full.
+- Raising the turn limit to 2,000 arrivals made a starved generator worse: the read stream held the event loop, and
+  4 of 600 payouts/s were started. A turn is now bounded by time.
+
+**The history.** A payout's content derives from the seed and its index, so a row holds only the account, two times, the
+commit and the open attempts: 40 bytes. Reads are sampled by session, not by request, because the session rules need
+consecutive replies. A 404 that breaks its budget is recorded even outside the sample.
+
+**Connections.** The API is HTTP/1.1, so each request in flight holds a connection. With 1,024 of them, reads for
+healthy shards waited in the generator's pool behind those that a failover held, and 15% were dropped. `bench` now
+defaults to 4,096.
