@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
       <artifactId>payoutdb-testbed</artifactId>
     </dependency>
     <dependency>

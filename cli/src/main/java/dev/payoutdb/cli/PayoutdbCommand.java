@@ -8,6 +8,16 @@ import dev.payoutdb.cli.cluster.DemoCommand;
 import dev.payoutdb.cli.deployment.FormatCommand;
 import dev.payoutdb.cli.deployment.InitCommand;
 import dev.payoutdb.cli.deployment.ProcessCommand;
+import dev.payoutdb.cli.operator.ActionsCommand;
+import dev.payoutdb.cli.operator.LedgerCommand;
+import dev.payoutdb.cli.operator.OutboxCommand;
+import dev.payoutdb.cli.operator.PayoutCommand;
+import dev.payoutdb.cli.operator.PromotionCommand;
+import dev.payoutdb.cli.operator.SiteCommand;
+import dev.payoutdb.cli.operator.StatusCommand;
+import dev.payoutdb.cli.operator.UncertainCommand;
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
@@ -32,6 +42,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            StatusCommand.class,
+            LedgerCommand.class,
+            UncertainCommand.class,
+            PayoutCommand.class,
+            OutboxCommand.class,
+            PromotionCommand.FailoverCommand.class,
+            PromotionCommand.SwitchoverCommand.class,
+            SiteCommand.class,
+            ActionsCommand.class,
             ProviderMain.class,
             InitCommand.class,
             FormatCommand.class,
@@ -52,7 +71,7 @@ public final class PayoutdbCommand {
         System.exit(createCommandLine().execute(arguments));
     }
 
-    /** Returns the command line. It exits with 0 on success, 1 on a failure and 2 on a usage error. */
+    /** Returns the command line. It exits with 0 on success, 1 on a failure, 2 on a usage error, or one of {@link ExitCodes}. */
     public static CommandLine createCommandLine() {
         return new CommandLine(new PayoutdbCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -68,7 +87,7 @@ public final class PayoutdbCommand {
             command.usage(errorOutput);
             return ExitCode.USAGE;
         }
-        errorOutput.println("error: " + error.getMessage());
+        errorOutput.println(Text.escapeControls("error: " + error.getMessage()));
         UnmatchedArgumentException.printSuggestions(error, errorOutput);
         errorOutput.printf(
                 "Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
@@ -76,12 +95,13 @@ public final class PayoutdbCommand {
     }
 
     private static int reportFailure(Exception error, PrintWriter errorOutput) {
-        errorOutput.println("error: " + describeFailure(error));
+        // A message may have several lines, and may quote users' text.
+        ("error: " + describeFailure(error)).lines().map(Text::escapeControls).forEach(errorOutput::println);
         if (System.getenv("PAYOUTDB_DEBUG") != null) {
             error.printStackTrace(errorOutput);
         }
         errorOutput.flush();
-        return ExitCode.SOFTWARE;
+        return ExitCodes.getExitCode(error);
     }
 
     private static String describeFailure(Exception error) {

@@ -1,0 +1,37 @@
+package dev.payoutdb.cli.csv;
+
+import dev.payoutdb.cli.support.Text;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Writes CSV cells so that a spreadsheet keeps users' text as text, and reads such cells back. */
+public final class CsvCells {
+    /** Makes spreadsheets read the file as UTF-8. */
+    public static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    /** Text that starts with a letter is no formula or number, but these forms are read as a date or a boolean. */
+    private static final Pattern DATE_OR_BOOLEAN = Pattern.compile(
+            "(?i)(true|false)\\s*|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/ .]*\\d[-/ .,\\d]*");
+
+    private CsvCells() {}
+
+    /** Quotes {@code text}, escapes its control characters, and adds an apostrophe if a spreadsheet might interpret it. */
+    public static String quoteText(@Nullable String text) {
+        if (text == null || text.isEmpty()) {
+            return "";
+        }
+        boolean isPlain = Character.isLetter(text.codePointAt(0))
+                && !DATE_OR_BOOLEAN.matcher(text).matches();
+        return (isPlain ? "\"" : "\"'") + Text.escapeControls(text).replace("\"", "\"\"") + '"';
+    }
+
+    /** Removes the apostrophe that {@link #quoteText} adds. */
+    public static String removeTextMarker(String cell) {
+        return cell.startsWith("'") ? cell.substring(1) : cell;
+    }
+
+    /** Joins cells that are quoted already or need no quotes. */
+    public static String formatRow(String... cells) {
+        return String.join(",", cells) + "\r\n";
+    }
+}

@@ -1,0 +1,220 @@
+package dev.payoutdb.cli.csv;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.ExitCodes;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a CSV file as spreadsheets save it. The header is the first row that has the required columns, in any order and case,
+ * and it determines the separator. Rows before it and empty rows are skipped.
+ */
+public final class CsvInput implements Closeable {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int HEADER_SEARCH_CHARACTERS = 64 * 1024;
+    private static final int MAX_FIELD_CHARACTERS = 1024 * 1024;
+    private static final CharMatcher PADDING =
+            CharMatcher.whitespace().or(CharMatcher.anyOf("\uFEFF\u200B")).precomputed();
+
+    private final Path path;
+    private final Charset charset;
+    private final BufferedReader reader;
+    private final Header header;
+    private final Iterator<CsvRecord> records;
+    private long rowNumber;
+
+    private record Header(char separator, long lineNumber, List<String> columns, List<String> missingColumns) {}
+
+    /** A data row. {@code number} counts from 1, as a spreadsheet shows it. */
+    public record Row(long number, List<String> columns, List<String> cells) {
+        /** Returns the cell without surrounding white space, or an empty string if the row or the file lacks it. */
+        public String getCell(String column) {
+            return PADDING.trimFrom(getRawCell(column));
+        }
+
+        public String getRawCell(String column) {
+            int index = columns.indexOf(column);
+            return index < 0 || index >= cells.size() ? "" : cells.get(index);
+        }
+
+        /** Refuses surplus cells, even empty ones, because an unquoted separator shifts every cell after it. */
+        public void checkCellCount() throws InvalidRowException {
+            if (cells.size() > columns.size()) {
+                throw new InvalidRowException(
+                        "has %d cells, and the header has %d. Put quotes around a value that contains the separator."
+                                .formatted(cells.size(), columns.size()));
+            }
+            if (columns.subList(cells.size(), columns.size()).stream().anyMatch(column -> !column.isEmpty())) {
+                throw new InvalidRowException(
+                        "has %d cells, and the header has %d. The row is cut short, or is not a payout."
+                                .formatted(cells.size(), columns.size()));
+            }
+        }
+    }
+
+    public CsvInput(Path path, Charset charset, List<String> requiredColumns) throws IOException {
+        this.path = path;
+        this.charset = charset;
+        if (!Files.exists(path) || Files.isDirectory(path)) {
+            throw createError("the file does not exist, or is a directory");
+        }
+        reader = Files.newBufferedReader(path, charset);
+        try {
+            header = findHeader(readStart(), requiredColumns);
+            records = createReaderBuilder(header.separator())
+                    .allowUnclosedQuote(false)
+                    .ofCsvRecord(reader)
+                    .iterator();
+        } catch (IOException | RuntimeException error) {
+            reader.close();
+            throw error;
+        }
+    }
+
+    /** Returns the form in which column names are compared: {@code "Account ID"} and {@code accountId} give {@code account_id}. */
+    public static String normalizeColumn(String name) {
+        return CharMatcher.is('_')
+                .trimFrom(name.replaceAll("(\\p{Ll})(\\p{Lu})", "$1_$2")
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\p{L}\\p{N}]+", "_"));
+    }
+
+    public List<String> getColumns() {
+        return header.columns();
+    }
+
+    public char getSeparator() {
+        return header.separator();
+    }
+
+    /** Returns the next row that is not empty, or null at the end. */
+    public @Nullable Row readRow() {
+        try {
+            while (records.hasNext()) {
+                CsvRecord record = records.next();
+                rowNumber++;
+                if (record.getStartingLineNumber() > header.lineNumber()
+                        && !record.getFields().stream().allMatch(PADDING::matchesAllOf)) {
+                    return new Row(rowNumber, header.columns(), record.getFields());
+                }
+                if (record.getStartingLineNumber() < header.lineNumber()
+                        && record.getFields().stream()
+                                        .filter(cell -> !cell.isBlank())
+                                        .count()
+                                >= Math.max(4, header.columns().size() - 1)) {
+                    throw createError(
+                            "row %d is above the header, but has as many values as a data row. Move or delete it."
+                                    .formatted(rowNumber));
+                }
+            }
+            return null;
+        } catch (UncheckedIOException | CsvParseException error) {
+            Throwable cause = Throwables.getRootCause(error);
+            throw cause instanceof CharacterCodingException
+                    ? createEncodingError()
+                    : createError("row %d is not valid CSV: %s".formatted(rowNumber + 1, cause.getMessage()));
+        }
+    }
+
+    /** Returns an error about the whole file. */
+    public CommandException createError(String cause) {
+        return new CommandException(ExitCodes.INVALID_INPUT, path + ": " + cause);
+    }
+
+    private CommandException createEncodingError() {
+        return createError(
+                "the file is not %s text. Save it as \"CSV UTF-8\", or name its encoding, as in --encoding windows-1252 or --encoding UTF-16."
+                        .formatted(charset));
+    }
+
+    /** Skips a byte-order mark, and returns the start of the text without consuming it. */
+    private String readStart() throws IOException {
+        try {
+            reader.mark(1);
+            if (reader.read() != CsvCells.BYTE_ORDER_MARK.charAt(0)) {
+                reader.reset();
+            }
+            reader.mark(HEADER_SEARCH_CHARACTERS + 1);
+            CharBuffer start = CharBuffer.allocate(HEADER_SEARCH_CHARACTERS);
+            int readCount = 0;
+            while (start.hasRemaining() && readCount >= 0) {
+                readCount = reader.read(start);
+            }
+            reader.reset();
+            return start.flip().toString();
+        } catch (CharacterCodingException _) {
+            throw createEncodingError();
+        }
+    }
+
+    private Header findHeader(String start, List<String> requiredColumns) {
+        Header closest = new Header(',', 0, List.of(), requiredColumns);
+        for (int index = 0;
+                index < SEPARATORS.length() && !closest.missingColumns().isEmpty();
+                index++) {
+            char separator = SEPARATORS.charAt(index);
+            Iterator<CsvRecord> candidates = createReaderBuilder(separator)
+                    .allowUnclosedQuote(true)
+                    .allowExtraCharsAfterClosingQuote(true)
+                    .ofCsvRecord(start)
+                    .iterator();
+            while (!closest.missingColumns().isEmpty() && candidates.hasNext()) {
+                CsvRecord record = candidates.next();
+                List<String> columns = record.getFields().stream()
+                        .map(CsvInput::normalizeColumn)
+                        .toList();
+                List<String> missingColumns = requiredColumns.stream()
+                        .filter(column -> !columns.contains(column))
+                        .toList();
+                if (missingColumns.size() < closest.missingColumns().size()) {
+                    closest = new Header(separator, record.getStartingLineNumber(), columns, missingColumns);
+                }
+            }
+        }
+        if (!closest.missingColumns().isEmpty()) {
+            throw createError((closest.lineNumber() == 0
+                            ? "no header row has the columns "
+                            : "the header in line %d lacks the columns ".formatted(closest.lineNumber()))
+                    + String.join(", ", closest.missingColumns()));
+        }
+        for (String column : closest.columns()) {
+            if (!column.isEmpty() && Collections.frequency(closest.columns(), column) > 1) {
+                throw createError("the header has the column %s twice".formatted(column));
+            }
+        }
+        return closest;
+    }
+
+    private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator) {
+        return CsvReader.builder()
+                .fieldSeparator(separator)
+                .skipEmptyLines(false)
+                .trimWhitespacesAroundQuotes(true)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .maxBufferSize(MAX_FIELD_CHARACTERS);
+    }
+
+    @Override
+    public void close() throws IOException {
+        reader.close();
+    }
+}

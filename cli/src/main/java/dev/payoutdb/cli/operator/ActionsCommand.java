@@ -1,0 +1,76 @@
+package dev.payoutdb.cli.operator;
+
+import com.google.common.collect.Comparators;
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Table;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.OperatorAction;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Lists the operator actions. */
+@Command(name = "actions", description = "List the newest operator actions, with who and why.")
+public final class ActionsCommand extends OperatorCommand {
+    @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")
+    private @Nullable Integer shard;
+
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            defaultValue = "100",
+            description = "The most actions to show. Default: ${DEFAULT-VALUE}.")
+    private int limit;
+
+    @Override
+    protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
+        checkUsage(limit >= 1, "--limit must be at least 1");
+        // A promotion is recorded in its ledger, and not among the shard's actions.
+        Stream<OperatorAction> promotions = operator.listLedgers(shard).stream()
+                .flatMap(ledger -> ledger.requestedBy() == null || ledger.promotedAt() == null
+                        ? Stream.empty()
+                        : Stream.of(new OperatorAction(
+                                ledger.shard(),
+                                ledger.endPosition(),
+                                ledger.promotedAt(),
+                                ledger.cause(),
+                                ledger.requestedBy().actor(),
+                                ledger.requestedBy().reason(),
+                                ledger.id(),
+                                null,
+                                null,
+                                null)));
+        List<OperatorAction> actions = Stream.concat(promotions, operator.listOperatorActions(shard).stream())
+                .collect(Comparators.greatest(
+                        limit,
+                        Comparator.comparing(OperatorAction::recordedAt).thenComparingLong(OperatorAction::position)))
+                .reversed();
+        if (json) {
+            terminal.printJson(Map.of("actions", actions));
+            return ExitCodes.OK;
+        }
+        Table table = new Table("TIME", ">SHARD", "ACTION", "TARGET", "BY", "REASON");
+        for (OperatorAction action : actions) {
+            table.addRow(
+                    Text.formatTime(action.recordedAt()),
+                    action.shard(),
+                    action.action(),
+                    action.idempotencyKey() == null
+                            ? action.ledgerId()
+                            : "%s as %s (%s)"
+                                    .formatted(action.idempotencyKey(), action.state(), action.bankConfirmation()),
+                    action.actor(),
+                    action.reason());
+        }
+        terminal.printTable(table);
+        return ExitCodes.OK;
+    }
+}

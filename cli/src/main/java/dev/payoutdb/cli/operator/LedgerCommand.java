@@ -1,0 +1,355 @@
+package dev.payoutdb.cli.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.Listing;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.GapLedger;
+import dev.payoutdb.client.model.GapStatus;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.Shard;
+import dev.payoutdb.client.model.Total;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Reads, exports and signs off gap ledgers, singly or for a whole incident. */
+@Command(
+        name = "ledger",
+        description = "List, show, export and sign off gap ledgers.",
+        subcommands = {
+            LedgerCommand.ListCommand.class,
+            LedgerCommand.ShowCommand.class,
+            LedgerCommand.ExportCommand.class,
+            LedgerCommand.SignOffCommand.class,
+            LedgerCommand.SettleContradictionsCommand.class,
+            LedgerCommand.ConfirmFenceCommand.class
+        })
+public final class LedgerCommand {
+    private static final Pattern LEDGER_ID = Pattern.compile("s\\d+-e\\d+");
+    private static final Comparator<GapLedger> PROMOTION_ORDER =
+            Comparator.comparing(ledger -> requireNonNullElse(ledger.promotedAt(), Instant.MAX));
+
+    private LedgerCommand() {}
+
+    /** The ledgers of the available shards, oldest first. */
+    record LedgerList(List<GapLedger> ledgers, List<Integer> unavailableShards) {
+        static LedgerList read(OperatorClient operator, Terminal terminal) throws IOException, InterruptedException {
+            List<Integer> unavailableShards = operator.listShards().stream()
+                    .filter(shard -> shard.state().equals("unavailable"))
+                    .map(Shard::shard)
+                    .toList();
+            List<GapLedger> ledgers = new ArrayList<>();
+            if (unavailableShards.isEmpty()) {
+                ledgers.addAll(operator.listLedgers(null));
+            } else {
+                terminal.printNote(
+                        "warning: The ledgers of the unavailable shards %s are missing.".formatted(unavailableShards));
+                Tasks.runAll(
+                                operator.listShards().stream()
+                                        .map(Shard::shard)
+                                        .filter(shard -> !unavailableShards.contains(shard))
+                                        .toList(),
+                                16,
+                                operator::listLedgers)
+                        .forEach(ledgers::addAll);
+            }
+            ledgers.sort(PROMOTION_ORDER);
+            return new LedgerList(ledgers, unavailableShards);
+        }
+
+        int getExitCode() {
+            return unavailableShards.isEmpty() ? ExitCodes.OK : ExitCodes.UNAVAILABLE;
+        }
+    }
+
+    /** A command on one ledger or on the ledgers of one incident. */
+    abstract static class SelectionCommand extends OperatorCommand {
+        @Parameters(
+                paramLabel = "ID",
+                description = "A ledger's ID, an incident's ID, or 'latest' for the newest incident.")
+        String id;
+
+        abstract int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException;
+
+        /** Returns whether a partial incident is an error, and not only a warning. */
+        boolean needsAllShards() {
+            return false;
+        }
+
+        @Override
+        protected final int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
+            if (LEDGER_ID.matcher(id).matches()) {
+                return runOnLedgers(List.of(operator.getLedger(id)), operator, terminal);
+            }
+            LedgerList list = LedgerList.read(operator, terminal);
+            if (needsAllShards() && !list.unavailableShards().isEmpty()) {
+                throw new CommandException(
+                        ExitCodes.UNAVAILABLE,
+                        "The incident may include unavailable shards. Wait for them, or name single ledgers.");
+            }
+            if (id.equals("latest") && !list.ledgers().isEmpty()) {
+                id = list.ledgers().getLast().incidentId();
+            }
+            List<GapLedger> ledgers = list.ledgers().stream()
+                    .filter(ledger -> ledger.incidentId().equals(id))
+                    .sorted(Comparator.comparingInt(GapLedger::shard))
+                    .toList();
+            if (ledgers.isEmpty()) {
+                throw new CommandException(
+                        ExitCodes.NOT_FOUND,
+                        "No ledger or incident has the ID %s. See payoutdb ledger list.".formatted(id));
+            }
+            int exitCode = runOnLedgers(ledgers, operator, terminal);
+            return exitCode == ExitCodes.OK ? list.getExitCode() : exitCode;
+        }
+    }
+
+    static final class EntryFilter {
+        @Option(
+                names = "--status",
+                paramLabel = "S",
+                description = "Only entries with this status: ${COMPLETION-CANDIDATES}.")
+        @Nullable
+        GapStatus status;
+
+        @Option(
+                names = "--state",
+                paramLabel = "S",
+                description = "Only entries in this state: ${COMPLETION-CANDIDATES}.")
+        @Nullable
+        PayoutState state;
+
+        Listing<Payout> listEntries(OperatorClient operator, GapLedger ledger) {
+            return operator.listLedgerEntries(ledger.id(), status, state);
+        }
+
+        long countEntries(GapLedger ledger) {
+            return ledger.totals().stream()
+                    .filter(total ->
+                            (status == null || total.status() == status) && (state == null || total.state() == state))
+                    .mapToLong(Total::count)
+                    .sum();
+        }
+    }
+
+    @Command(name = "list", description = "List the ledgers, oldest first. Each promotion has one.")
+    static final class ListCommand extends OperatorCommand {
+        @Option(names = "--open", description = "Only ledgers that are not signed off.")
+        boolean onlyOpen;
+
+        @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")
+        @Nullable
+        Integer shard;
+
+        @Override
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
+            LedgerList list = shard == null
+                    ? LedgerList.read(operator, terminal)
+                    : new LedgerList(operator.listLedgers(shard), List.of());
+            List<GapLedger> ledgers = list.ledgers().stream()
+                    .filter(ledger -> !onlyOpen || !ledger.signedOff())
+                    .toList();
+            if (json) {
+                terminal.printJson(new LedgerList(ledgers, list.unavailableShards()));
+            } else {
+                terminal.printTable(LedgerView.createTable(ledgers));
+            }
+            return list.getExitCode();
+        }
+    }
+
+    @Command(name = "show", description = "Show totals, blockers, next steps and the first entries.")
+    static final class ShowCommand extends SelectionCommand {
+        @Mixin
+        EntryFilter filter;
+
+        @Option(
+                names = "--limit",
+                paramLabel = "N",
+                defaultValue = "10",
+                description = "The most entries to show. Default: ${DEFAULT-VALUE}.")
+        int limit;
+
+        record Incident(List<GapLedger> ledgers, List<Total> totals, List<Payout> entries) {}
+
+        @Override
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal) {
+            checkUsage(limit >= 0, "--limit must be at least 0");
+            List<Payout> entries = ledgers.stream()
+                    .filter(ledger -> filter.countEntries(ledger) > 0)
+                    .flatMap(ledger -> filter.listEntries(operator, ledger).stream())
+                    .limit(limit)
+                    .toList();
+            if (json) {
+                terminal.printJson(new Incident(ledgers, LedgerView.sumTotals(ledgers), entries));
+                return ExitCodes.OK;
+            }
+            LedgerView.printIncident(id, ledgers, terminal);
+            if (!entries.isEmpty()) {
+                terminal.printLine("");
+                terminal.printLine("The first %d of %s entries:"
+                        .formatted(
+                                entries.size(),
+                                Text.formatCount(ledgers.stream()
+                                        .mapToLong(filter::countEntries)
+                                        .sum())));
+                terminal.printTable(PayoutCommand.createTable(entries));
+            }
+            return ExitCodes.OK;
+        }
+    }
+
+    @Command(name = "export", description = "Write the entries as CSV or JSON Lines, with totals and a SHA-256 digest.")
+    static final class ExportCommand extends SelectionCommand {
+        @Mixin
+        EntryFilter filter;
+
+        @Mixin
+        ExportOptions export;
+
+        @Override
+        protected boolean isLongRunning() {
+            return true;
+        }
+
+        @Override
+        boolean needsAllShards() {
+            return true;
+        }
+
+        @Override
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal) throws IOException {
+            List<String> notes = new ArrayList<>();
+            for (GapLedger ledger : ledgers) {
+                notes.add("ledger %s, %s, %s"
+                        .formatted(
+                                ledger.id(),
+                                ledger.complete() ? "complete" : "INCOMPLETE",
+                                ledger.signedOff() ? "signed off" : "not signed off"));
+            }
+            if (filter.status != null) {
+                notes.add("only status " + filter.status);
+            }
+            if (filter.state != null) {
+                notes.add("only state " + filter.state);
+            }
+            export.exportPayouts(
+                    ledgers.stream()
+                            .map(ledger -> filter.listEntries(operator, ledger))
+                            .toList(),
+                    ledgers.stream().mapToLong(filter::countEntries).sum(),
+                    notes,
+                    terminal,
+                    json);
+            return ExitCodes.OK;
+        }
+    }
+
+    @Command(
+            name = "sign-off",
+            description = "Sign off, so that the shards pay again. Unresolved entries do not block it.")
+    static final class SignOffCommand extends SelectionCommand {
+        @Mixin
+        ReasonOption reason;
+
+        @Override
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
+            return BulkAction.run(
+                    terminal,
+                    json,
+                    ledgers,
+                    GapLedger::id,
+                    ledger -> operator.signOffLedger(ledger.id(), reason.text),
+                    ledger -> "%s, with %s entries"
+                            .formatted(LedgerView.describeSignOff(ledger), Text.formatCount(ledger.countEntries())));
+        }
+    }
+
+    @Command(
+            name = "settle-contradictions",
+            description = "Accept the present contradictions, so that they do not block the sign-off. Asks first.")
+    static final class SettleContradictionsCommand extends SelectionCommand {
+        @Mixin
+        ReasonOption reason;
+
+        @Option(
+                names = {"-y", "--yes"},
+                description = "Do not ask.")
+        boolean isConfirmed;
+
+        @Override
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
+            List<GapLedger> targets = ledgers.stream()
+                    .filter(ledger -> ledger.contradictionCount() > ledger.settledContradictionCount())
+                    .toList();
+            long count = targets.stream()
+                    .mapToLong(ledger -> ledger.contradictionCount() - ledger.settledContradictionCount())
+                    .sum();
+            if (targets.isEmpty()) {
+                terminal.printNote(id + " has no unsettled contradictions.");
+            } else {
+                terminal.confirm(
+                        isConfirmed,
+                        "This accepts %d contradictions, which payoutdb ledger show %s lists.".formatted(count, id),
+                        "yes");
+            }
+            return BulkAction.run(
+                    terminal,
+                    json,
+                    targets,
+                    GapLedger::id,
+                    ledger -> operator.settleContradictions(ledger.id(), reason.text),
+                    ledger -> "%d contradictions are settled".formatted(ledger.settledContradictionCount()));
+        }
+    }
+
+    @Command(
+            name = "confirm-fence",
+            description = "After a forced failover, state that the old gateways can pay nothing more. Asks first.")
+    static final class ConfirmFenceCommand extends SelectionCommand {
+        @Mixin
+        ReasonOption reason;
+
+        @Option(
+                names = {"-y", "--yes"},
+                description = "Do not ask.")
+        boolean isConfirmed;
+
+        @Override
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
+            terminal.printNote(
+                    "You state that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request of theirs.");
+            terminal.confirm(isConfirmed, "A false statement can cause a double payment.", "yes");
+            return BulkAction.run(
+                    terminal,
+                    json,
+                    ledgers,
+                    GapLedger::id,
+                    ledger -> operator.confirmFence(ledger.id(), reason.text),
+                    _ -> "fence confirmed");
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.payoutdb.cli.operator;
+
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.OutboxState;
+import java.io.IOException;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Pauses and resumes payments. */
+@Command(
+        name = "outbox",
+        description = "Pause or resume sending payouts to the bank.",
+        subcommands = {OutboxCommand.PauseCommand.class, OutboxCommand.ResumeCommand.class})
+public final class OutboxCommand {
+    private OutboxCommand() {}
+
+    abstract static class ChangeCommand extends OperatorCommand {
+        @ArgGroup(multiplicity = "1")
+        ShardSelection selection;
+
+        @Mixin
+        ReasonOption reason;
+
+        abstract OutboxState changeOutbox(OperatorClient operator, int shard);
+
+        @Override
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
+            return BulkAction.run(
+                    terminal,
+                    json,
+                    selection.selectShards(operator),
+                    shard -> "shard " + shard.shard(),
+                    shard -> changeOutbox(operator, shard.shard()),
+                    state -> state.outboxPaused() ? "outbox paused" : "outbox resumed");
+        }
+    }
+
+    @Command(
+            name = "pause",
+            description = "Stop sending. Payouts are still accepted, and committed batches are still sent.")
+    static final class PauseCommand extends ChangeCommand {
+        @Override
+        OutboxState changeOutbox(OperatorClient operator, int shard) {
+            return operator.pauseOutbox(shard, reason.text);
+        }
+    }
+
+    @Command(name = "resume", description = "Undo a pause. A ledger that is not signed off still holds the outbox.")
+    static final class ResumeCommand extends ChangeCommand {
+        @Override
+        OutboxState changeOutbox(OperatorClient operator, int shard) {
+            return operator.resumeOutbox(shard, reason.text);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.payoutdb.cli.operator;
+
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Table;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.Payout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Finds payouts by key or account. */
+@Command(name = "payout", description = "Show payouts by key, or the newest of an account, with their ledger evidence.")
+public final class PayoutCommand extends OperatorCommand {
+    @Parameters(paramLabel = "KEY", description = "Idempotency keys.")
+    private List<String> keys = new ArrayList<>();
+
+    @Option(names = "--account", paramLabel = "ID", description = "Show this account's payouts instead.")
+    private @Nullable String accountId;
+
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            defaultValue = "100",
+            description = "The most payouts of an account to show. Default: ${DEFAULT-VALUE}.")
+    private int limit;
+
+    @Override
+    protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
+        checkUsage(keys.isEmpty() == (accountId != null), "Give either KEY or --account");
+        checkUsage(limit >= 1, "--limit must be at least 1");
+        Session session = client.openSession().withMaxStaleness(Duration.ZERO);
+        List<Payout> payouts = new ArrayList<>();
+        if (accountId != null) {
+            session.listAccountPayouts(accountId).stream().limit(limit).forEach(payouts::add);
+        }
+        for (String key : keys) {
+            session.findPayout(key)
+                    .ifPresentOrElse(payouts::add, () -> terminal.printNote("error: No payout has the key " + key));
+        }
+        if (json) {
+            terminal.printJson(Map.of("payouts", payouts));
+        } else if (!payouts.isEmpty()) {
+            terminal.printTable(createTable(payouts));
+        }
+        return payouts.size() < keys.size() ? ExitCodes.NOT_FOUND : ExitCodes.OK;
+    }
+
+    static Table createTable(List<Payout> payouts) {
+        Table table = new Table(
+                "KEY",
+                "ACCOUNT",
+                ">AMOUNT",
+                "CURRENCY",
+                "STATE",
+                "RECEIPT",
+                ">VERSION",
+                "LEDGER",
+                "STATUS",
+                "FOUND IN");
+        for (Payout payout : payouts) {
+            Payout.Gap gap = payout.gap();
+            table.addRow(
+                    payout.idempotencyKey(),
+                    payout.accountId(),
+                    Text.formatAmount(payout.amountMinor(), payout.currency()),
+                    payout.currency(),
+                    payout.state() + (payout.lateReceipt() ? ", late receipt" : ""),
+                    payout.receiptId(),
+                    payout.version(),
+                    gap == null ? null : String.join(",", gap.ledgerIds()),
+                    gap == null ? null : gap.status(),
+                    gap == null ? null : String.join(",", gap.sources()));
+        }
+        return table;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.payoutdb.cli.support;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import dev.payoutdb.client.ClientOptions;
+import dev.payoutdb.testbed.cluster.ClusterFile;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The base of the commands that call the HTTP API: their connection options, and their output. */
+public abstract class ClientCommand implements Callable<Integer> {
+    private static final String TOKEN_VARIABLE = "PAYOUTDB_TOKEN";
+
+    @Option(names = "--json", description = "Print JSON instead of tables.")
+    protected boolean json;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "Use the local cluster in this directory. Default: $PAYOUTDB_DIR.")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--url",
+            paramLabel = "U",
+            split = ",",
+            description =
+                    "Use these routers, nearest first. The token is $PAYOUTDB_TOKEN or --token-file. Default: $PAYOUTDB_URL.")
+    private List<URI> urls = new ArrayList<>();
+
+    @Option(names = "--token-file", paramLabel = "F", description = "Read the bearer token from this file.")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "F",
+            defaultValue = "${env:PAYOUTDB_CA_FILE}",
+            description = "The PEM certificate that signs the routers' certificates. Default: $PAYOUTDB_CA_FILE.")
+    private @Nullable Path caFile;
+
+    @Option(
+            names = "--retry-timeout",
+            paramLabel = "S",
+            description =
+                    "Seconds for which a failed request is retried. Default: 120 for pay, audit and exports, otherwise 10.")
+    private @Nullable Integer retryTimeoutSeconds;
+
+    @Spec
+    private CommandSpec spec;
+
+    protected final Terminal getTerminal() {
+        return new Terminal(spec.commandLine());
+    }
+
+    /** Throws a usage error unless {@code condition} holds. */
+    protected final void checkUsage(boolean condition, String message) {
+        if (!condition) {
+            throw new ParameterException(spec.commandLine(), message);
+        }
+    }
+
+    /** Returns whether the command is long work that should outlast a failover. */
+    protected boolean isLongRunning() {
+        return false;
+    }
+
+    protected final Duration getRetryTimeout() {
+        return Duration.ofSeconds(retryTimeoutSeconds != null ? retryTimeoutSeconds : isLongRunning() ? 120 : 10);
+    }
+
+    /** Returns the local cluster's file, or null if the command uses URLs. */
+    protected final @Nullable ClusterFile readClusterFile() {
+        checkUsage(directory == null || urls.isEmpty(), "--dir and --url exclude each other");
+        if (directory != null) {
+            return ClusterFile.read(directory);
+        }
+        if (!urls.isEmpty()) {
+            return null;
+        }
+        String defaultDirectory = System.getenv("PAYOUTDB_DIR");
+        checkUsage(
+                (defaultDirectory == null) != (System.getenv("PAYOUTDB_URL") == null),
+                "Give --dir or --url, or set exactly one of PAYOUTDB_DIR and PAYOUTDB_URL");
+        return defaultDirectory == null ? null : ClusterFile.read(Path.of(defaultDirectory));
+    }
+
+    /** Returns the client's options. {@code localToken} selects the credential of a local cluster. */
+    protected final ClientOptions createClientOptions(Function<ClusterFile, String> localToken) throws IOException {
+        ClusterFile cluster = readClusterFile();
+        List<URI> routerUrls = urls;
+        if (cluster != null) {
+            routerUrls = new TreeMap<>(cluster.apiUrls())
+                    .values().stream().map(URI::create).toList();
+        } else if (urls.isEmpty()) {
+            routerUrls = Splitter.on(',')
+                    .trimResults()
+                    .splitToStream(requireNonNull(System.getenv("PAYOUTDB_URL")))
+                    .map(URI::create)
+                    .toList();
+        }
+        String token = cluster != null && tokenFile == null
+                ? localToken.apply(cluster)
+                : readToken(tokenFile, "--token-file", TOKEN_VARIABLE);
+        return new ClientOptions(routerUrls, token)
+                .setCaFile(caFile)
+                .setRetryTimeout(getRetryTimeout())
+                .setRequestTimeout(Duration.ofSeconds(isLongRunning() ? 30 : 8));
+    }
+
+    protected final String readToken(@Nullable Path file, String option, String variable) throws IOException {
+        String token = file != null ? Files.readString(file) : requireNonNullElse(System.getenv(variable), "");
+        checkUsage(
+                !token.isBlank(),
+                "A token is required in the environment variable %s, or in the file that %s names"
+                        .formatted(variable, option));
+        return token.strip();
+    }
+}

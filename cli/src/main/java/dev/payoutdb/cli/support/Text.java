@@ -1,0 +1,65 @@
+package dev.payoutdb.cli.support;
+
+import dev.payoutdb.client.ApiJson;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Currency;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Formats values for a terminal. */
+public final class Text {
+    private Text() {}
+
+    /** Escapes the characters that a terminal would interpret: controls, line separators and bidirectional overrides. */
+    public static String escapeControls(String text) {
+        if (text.chars().noneMatch(Text::isControl)) {
+            return text;
+        }
+        StringBuilder escaped = new StringBuilder();
+        text.chars()
+                .forEach(character -> escaped.append(
+                        isControl(character) ? "\\u%04x".formatted(character) : Character.toString(character)));
+        return escaped.toString();
+    }
+
+    private static boolean isControl(int character) {
+        return Character.isISOControl(character)
+                || (character >= 0x2028 && character <= 0x202e)
+                || (character >= 0x2066 && character <= 0x2069)
+                || character == 0x200e
+                || character == 0x200f
+                || character == 0x061c;
+    }
+
+    /** Returns one line of JSON without control characters. Their escapes are valid in JSON, so the value is exact. */
+    public static String formatJson(Object value) {
+        return escapeControls(new String(ApiJson.encode(value), StandardCharsets.UTF_8));
+    }
+
+    public static String formatCount(@Nullable Long count) {
+        return count == null ? "unknown" : String.format(Locale.ROOT, "%,d", count);
+    }
+
+    public static BigDecimal toMajorUnits(BigInteger amountMinor, String currency) {
+        return new BigDecimal(amountMinor, Currency.getInstance(currency).getDefaultFractionDigits());
+    }
+
+    /** Returns the exact amount in major units, with thousands separators. */
+    public static String formatAmount(BigInteger amountMinor, String currency) {
+        BigDecimal amount = toMajorUnits(amountMinor, currency);
+        String format = "%,." + amount.scale() + "f";
+        return String.format(Locale.ROOT, format, amount);
+    }
+
+    public static String formatAmount(long amountMinor, String currency) {
+        return formatAmount(BigInteger.valueOf(amountMinor), currency);
+    }
+
+    public static String formatTime(@Nullable Instant time) {
+        return time == null ? "-" : time.truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+}

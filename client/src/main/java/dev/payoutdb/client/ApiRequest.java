@@ -1,0 +1,38 @@
+package dev.payoutdb.client;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of the API.
+ *
+ * @param target the path and the query, percent-encoded
+ * @param body the JSON model of a POST, or null for a GET
+ */
+record ApiRequest(Kind kind, String target, @Nullable Object body) {
+    enum Kind {
+        READ,
+        /** A write that is safe to repeat after an unknown outcome. */
+        IDEMPOTENT_WRITE,
+        /** A write that waits for a new epoch, and is not repeated after an unknown outcome. */
+        PROMOTION
+    }
+
+    /** Percent-encodes a path segment or a query value. Dots are encoded, so that "." and ".." survive normalization. */
+    static String encode(String text) {
+        if (text.isEmpty() || !StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw new IllegalArgumentException("A key, ID or cursor must not be empty or have an unpaired surrogate");
+        }
+        return URLEncoder.encode(text, StandardCharsets.UTF_8)
+                .replace("+", "%20")
+                .replace(".", "%2E");
+    }
+
+    /** Returns {@code target} with one more query parameter, or unchanged if {@code value} is null. */
+    static String addParameter(String target, String name, @Nullable Object value) {
+        return value == null
+                ? target
+                : target + (target.contains("?") ? '&' : '?') + name + '=' + encode(value.toString());
+    }
+}

@@ -1,0 +1,59 @@
+package dev.payoutdb.client;
+
+import dev.payoutdb.client.model.Page;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A list on the server. It is not a snapshot, and its cursors survive a failover. */
+public final class Listing<T> {
+    /** The API's largest page size. */
+    public static final int MAX_PAGE_SIZE = 10_000;
+
+    private static final int STREAM_PAGE_SIZE = 1_000;
+
+    private final PageReader<T> reader;
+
+    interface PageReader<T> {
+        Page<T> readPage(@Nullable String cursor, int limit);
+    }
+
+    Listing(PageReader<T> reader) {
+        this.reader = reader;
+    }
+
+    /** Returns up to {@code limit} items after {@code cursor}, which is null for the first page. */
+    public Page<T> getPage(@Nullable String cursor, int limit) {
+        return reader.readPage(cursor, limit);
+    }
+
+    /** Returns the items, and requests each page when the stream reaches it. */
+    public Stream<T> stream() {
+        return Stream.iterate(
+                        getPage(null, STREAM_PAGE_SIZE),
+                        Objects::nonNull,
+                        page -> page.nextCursor() == null ? null : getPage(page.nextCursor(), STREAM_PAGE_SIZE))
+                .flatMap(page -> page.data().stream());
+    }
+
+    /** Passes every page to {@code consumer} on the calling thread, and requests the next page meanwhile. */
+    public void forEachPage(Consumer<List<T>> consumer) {
+        Page<T> page = getPage(null, MAX_PAGE_SIZE);
+        while (page.nextCursor() != null) {
+            String cursor = page.nextCursor();
+            CompletableFuture<Page<T>> nextPage =
+                    CompletableFuture.supplyAsync(() -> getPage(cursor, MAX_PAGE_SIZE), Thread::startVirtualThread);
+            consumer.accept(page.data());
+            try {
+                page = nextPage.join();
+            } catch (CompletionException error) {
+                throw error.getCause() instanceof RuntimeException cause ? cause : error;
+            }
+        }
+        consumer.accept(page.data());
+    }
+}

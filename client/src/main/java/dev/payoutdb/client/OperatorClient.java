@@ -1,0 +1,168 @@
+package dev.payoutdb.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.payoutdb.client.model.GapLedger;
+import dev.payoutdb.client.model.GapStatus;
+import dev.payoutdb.client.model.OperatorAction;
+import dev.payoutdb.client.model.OutboxState;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.Promotion;
+import dev.payoutdb.client.model.Resolution;
+import dev.payoutdb.client.model.Shard;
+import dev.payoutdb.client.model.Site;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations of the {@code auditor} and {@code operator} roles. It is thread-safe. Its reads come from the primaries, so
+ * it carries no session token. Each action records {@code reason} with the credential's name.
+ */
+public final class OperatorClient {
+    private final RequestExecutor executor;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record PromotionRequest(
+            long expectedEpoch,
+            String reason,
+            @Nullable String target,
+            @Nullable Boolean force,
+            @Nullable String statement,
+            @Nullable String witnessGroup) {}
+
+    OperatorClient(RequestExecutor executor) {
+        this.executor = executor;
+    }
+
+    /** Returns the shards as the router last heard of them, also while they are unavailable. */
+    public List<Shard> listShards() {
+        return list("/v1/shards", null, Shard.class).stream().toList();
+    }
+
+    /** Lists payouts by shard, and in log order. A null filter matches all. */
+    public Listing<Payout> listPayouts(@Nullable Integer shard, @Nullable PayoutState state) {
+        return list(ApiRequest.addParameter("/v1/payouts", "state", state), shard, Payout.class);
+    }
+
+    /** Returns the ledgers of {@code shard}, or of all shards if it is null. It fails if one of them is unavailable. */
+    public List<GapLedger> listLedgers(@Nullable Integer shard) {
+        return list("/v1/gap-ledgers", shard, GapLedger.class).stream().toList();
+    }
+
+    public GapLedger getLedger(String ledgerId) {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, getLedgerPath(ledgerId), null),
+                new SessionTokens(),
+                GapLedger.class);
+    }
+
+    /** Lists a ledger's payouts in log order. A null filter matches all. */
+    public Listing<Payout> listLedgerEntries(String ledgerId, @Nullable GapStatus status, @Nullable PayoutState state) {
+        String target = ApiRequest.addParameter(getLedgerPath(ledgerId) + "/entries", "status", status);
+        return list(ApiRequest.addParameter(target, "state", state), null, Payout.class);
+    }
+
+    public GapLedger signOffLedger(String ledgerId, String reason) {
+        return act(getLedgerPath(ledgerId) + "/sign-off", reason, GapLedger.class);
+    }
+
+    /** Accepts the ledger's present contradictions, so that they no longer block its sign-off. */
+    public GapLedger settleContradictions(String ledgerId, String reason) {
+        return act(getLedgerPath(ledgerId) + "/settle-contradictions", reason, GapLedger.class);
+    }
+
+    /** States that no gateway from before a forced failover can still pay. A false statement can cause a double payment. */
+    public GapLedger confirmFence(String ledgerId, String reason) {
+        return act(getLedgerPath(ledgerId) + "/confirm-fence", reason, GapLedger.class);
+    }
+
+    /** Closes uncertain or unresolved payouts, not atomically. Returns their results in order. */
+    public List<Result> resolvePayouts(List<Resolution> resolutions, String reason) {
+        return executor.executeBulk(
+                resolutions,
+                batch -> new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        "/v1/payout-resolutions",
+                        Map.of("resolutions", batch, "reason", reason)),
+                new SessionTokens());
+    }
+
+    public OutboxState pauseOutbox(int shard, String reason) {
+        return act("/v1/shards/" + shard + "/outbox/pause", reason, OutboxState.class);
+    }
+
+    public OutboxState resumeOutbox(int shard, String reason) {
+        return act("/v1/shards/" + shard + "/outbox/resume", reason, OutboxState.class);
+    }
+
+    /** Moves the primary role without a gap, to {@code target} or by default to the standby. */
+    public Promotion switchOver(int shard, long expectedEpoch, @Nullable String target, String reason) {
+        return promote(shard, "switchover", new PromotionRequest(expectedEpoch, reason, target, null, null, null));
+    }
+
+    /** Promotes a follower without the primary. What it has not received becomes a gap ledger. */
+    public Promotion failOver(int shard, long expectedEpoch, @Nullable String target, String reason) {
+        return promote(shard, "failover", new PromotionRequest(expectedEpoch, reason, target, null, null, null));
+    }
+
+    /**
+     * Promotes a follower without a witness quorum. Acknowledged payouts may be lost.
+     *
+     * @param statement the operator's statement that the missing sites are dead
+     * @param witnessGroup the witness group to install
+     */
+    public Promotion forceFailover(
+            int shard,
+            long expectedEpoch,
+            @Nullable String target,
+            String reason,
+            String statement,
+            @Nullable String witnessGroup) {
+        return promote(
+                shard, "failover", new PromotionRequest(expectedEpoch, reason, target, true, statement, witnessGroup));
+    }
+
+    public List<Site> listSites() {
+        return executor.execute(
+                        new ApiRequest(ApiRequest.Kind.READ, "/v1/sites", null), new SessionTokens(), Sites.class)
+                .data();
+    }
+
+    public Site declareSiteLost(String site, String reason) {
+        return act("/v1/sites/" + ApiRequest.encode(site) + "/declare-lost", reason, Site.class);
+    }
+
+    public Site declareSiteRestored(String site, String reason) {
+        return act("/v1/sites/" + ApiRequest.encode(site) + "/declare-restored", reason, Site.class);
+    }
+
+    /** Lists the operator actions of {@code shard}, or of all shards if it is null. */
+    public Listing<OperatorAction> listOperatorActions(@Nullable Integer shard) {
+        return list("/v1/operator-actions", shard, OperatorAction.class);
+    }
+
+    private <T> Listing<T> list(String target, @Nullable Integer shard, Class<T> itemType) {
+        return executor.list(ApiRequest.addParameter(target, "shard", shard), new SessionTokens(), itemType);
+    }
+
+    private <T> T act(String path, String reason, Class<T> type) {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path, Map.of("reason", reason)),
+                new SessionTokens(),
+                type);
+    }
+
+    private Promotion promote(int shard, String operation, PromotionRequest request) {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.PROMOTION, "/v1/shards/" + shard + "/" + operation, request),
+                new SessionTokens(),
+                Promotion.class);
+    }
+
+    private static String getLedgerPath(String ledgerId) {
+        return "/v1/gap-ledgers/" + ApiRequest.encode(ledgerId);
+    }
+
+    record Sites(List<Site> data) {}
+}

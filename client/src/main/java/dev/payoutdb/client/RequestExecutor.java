@@ -1,0 +1,170 @@
+package dev.payoutdb.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JavaType;
+import dev.payoutdb.client.model.Outcome;
+import dev.payoutdb.client.model.Page;
+import dev.payoutdb.client.model.Problem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Retries requests and the items of bulk requests, and keeps each write's outcome right across its attempts. */
+final class RequestExecutor implements AutoCloseable {
+    private static final JavaType RESULTS_TYPE = ApiJson.createType(Results.class);
+
+    private final Transport transport;
+    private final RetryPolicy retryPolicy;
+    private final int batchSize;
+
+    record Results(@Nullable List<Result> results) {}
+
+    RequestExecutor(ClientOptions options) {
+        transport = new Transport(options);
+        retryPolicy = new RetryPolicy(options);
+        batchSize = options.batchSize;
+    }
+
+    <T> T execute(ApiRequest request, SessionTokens tokens, Class<T> type) {
+        return type.cast(executeWithRetries(request, tokens, ApiJson.createType(type)));
+    }
+
+    private Object executeWithRetries(ApiRequest request, SessionTokens tokens, JavaType type) {
+        RetryPolicy.Backoff backoff = retryPolicy.startRequest();
+        Problem problem = null;
+        while (true) {
+            Transport.Reply<Object> reply = transport.send(request, tokens, type);
+            if (reply.problem() == null) {
+                return requireNonNull(reply.value());
+            }
+            problem = mergeOutcome(request.kind(), problem, reply.problem());
+            boolean isRepeatable =
+                    request.kind() != ApiRequest.Kind.PROMOTION || problem.outcome() == Outcome.NOT_COMMITTED;
+            if (!problem.isTransient() || !isRepeatable || !backoff.awaitRetry(reply.retryAfter())) {
+                throw PayoutdbException.create(problem);
+            }
+        }
+    }
+
+    /** Returns a list whose pages are requested as they are read. */
+    @SuppressWarnings("unchecked") // createPageType(itemType) decodes to Page<T>.
+    <T> Listing<T> list(String target, SessionTokens tokens, Class<T> itemType) {
+        JavaType type = ApiJson.createPageType(itemType);
+        return new Listing<>((cursor, limit) -> {
+            String pageTarget =
+                    ApiRequest.addParameter(ApiRequest.addParameter(target, "limit", limit), "cursor", cursor);
+            return (Page<T>) executeWithRetries(new ApiRequest(ApiRequest.Kind.READ, pageTarget, null), tokens, type);
+        });
+    }
+
+    /** Sends {@code items} in consecutive batches, and returns one result for each. A failure is a result, never an exception. */
+    <T> List<Result> executeBulk(List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
+        List<Result> results = new ArrayList<>(items.size());
+        while (results.size() < items.size()) {
+            List<T> batch = items.subList(results.size(), Math.min(items.size(), results.size() + batchSize));
+            List<Result> batchResults = executeBatch(batch, requestFactory, tokens);
+            results.addAll(batchResults);
+            if (batchResults.stream()
+                    .allMatch(result -> result.error() != null && result.error().isTransient())) {
+                // The cluster is unavailable. Each further batch would wait for a whole retry timeout.
+                Problem cause = requireNonNull(batchResults.getFirst().error());
+                Result unsent =
+                        new Result(null, cause.withOutcome(cause.outcome() == null ? null : Outcome.NOT_COMMITTED));
+                results.addAll(Collections.nCopies(items.size() - results.size(), unsent));
+            }
+        }
+        return results;
+    }
+
+    private <T> List<Result> executeBatch(
+            List<T> batch, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
+        Result[] results = new Result[batch.size()];
+        List<Integer> openIndexes = IntStream.range(0, batch.size()).boxed().toList();
+        RetryPolicy.Backoff backoff = retryPolicy.startRequest();
+        while (true) {
+            List<T> openItems = openIndexes.stream().map(batch::get).toList();
+            ApiRequest request = requestFactory.apply(openItems);
+            int routerIndex = transport.selectRouter();
+            Transport.Reply<List<Result>> reply = sendItems(openItems, requestFactory, tokens);
+            List<Integer> failedIndexes = new ArrayList<>();
+            for (int replyIndex = 0; replyIndex < openIndexes.size(); replyIndex++) {
+                int index = openIndexes.get(replyIndex);
+                Result result = requireNonNull(reply.value()).get(replyIndex);
+                if (result.error() != null) {
+                    Problem earlierProblem = results[index] == null ? null : results[index].error();
+                    if (result.error().isTransient()) {
+                        failedIndexes.add(index);
+                    }
+                    result = new Result(null, mergeOutcome(request.kind(), earlierProblem, result.error()));
+                }
+                results[index] = result;
+            }
+            if (failedIndexes.size() == openIndexes.size()) {
+                // A router that is cut off from the primaries answers 200, and fails each item.
+                transport.leaveRouter(routerIndex);
+            }
+            if (failedIndexes.isEmpty() || !backoff.awaitRetry(reply.retryAfter())) {
+                return List.of(results);
+            }
+            openIndexes = failedIndexes;
+        }
+    }
+
+    /** Makes one attempt, in halves if the body is too large. The reply always has a result for each item. */
+    private <T> Transport.Reply<List<Result>> sendItems(
+            List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
+        Transport.Reply<Results> reply = transport.send(requestFactory.apply(items), tokens, RESULTS_TYPE);
+        Problem problem = reply.problem();
+        if (problem == null) {
+            List<Result> results = requireNonNull(reply.value()).results();
+            if (results != null && results.size() == items.size()) {
+                return new Transport.Reply<>(results, null, Duration.ZERO);
+            }
+            problem = new Problem(
+                    0,
+                    "invalid_reply",
+                    "The reply lacks a result for each of %d items".formatted(items.size()),
+                    Outcome.UNKNOWN,
+                    null,
+                    null);
+        } else if (problem.status() == 413 && items.size() > 1) {
+            int middle = items.size() / 2;
+            List<Result> results = new ArrayList<>(requireNonNull(
+                    sendItems(items.subList(0, middle), requestFactory, tokens).value()));
+            results.addAll(requireNonNull(sendItems(items.subList(middle, items.size()), requestFactory, tokens)
+                    .value()));
+            return new Transport.Reply<>(results, null, Duration.ZERO);
+        }
+        return new Transport.Reply<>(
+                Collections.nCopies(items.size(), new Result(null, problem)), null, reply.retryAfter());
+    }
+
+    /**
+     * Returns {@code latest} with the outcome of all attempts. One unknown attempt makes it unknown, except that an idempotency
+     * conflict proves that the key belongs to another request.
+     */
+    private static Problem mergeOutcome(ApiRequest.Kind kind, @Nullable Problem earlier, Problem latest) {
+        if (kind == ApiRequest.Kind.READ) {
+            return latest.withOutcome(null);
+        }
+        if (latest.code().equals("idempotency_conflict")) {
+            return latest.withOutcome(Outcome.NOT_COMMITTED);
+        }
+        if (earlier != null && earlier.outcome() == Outcome.UNKNOWN) {
+            return latest.withOutcome(Outcome.UNKNOWN);
+        }
+        return latest.outcome() != null
+                ? latest
+                : latest.withOutcome(latest.status() / 100 == 4 ? Outcome.NOT_COMMITTED : Outcome.UNKNOWN);
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+}

@@ -1,0 +1,112 @@
+package dev.payoutdb.client;
+
+import dev.payoutdb.client.model.Account;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutRequest;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of requests that sees its own writes, and never sees state go backwards. It is thread-safe: a request is ordered
+ * after every request of the session that returned before it began. Methods throw {@link PayoutdbException}.
+ */
+public final class Session {
+    private final RequestExecutor executor;
+    private final SessionTokens tokens;
+    private final @Nullable Long maxStalenessMs;
+
+    Session(RequestExecutor executor, SessionTokens tokens, @Nullable Long maxStalenessMs) {
+        this.executor = executor;
+        this.tokens = tokens;
+        this.maxStalenessMs = maxStalenessMs;
+    }
+
+    /**
+     * Returns a view of this session whose reads also reflect everything committed {@code maxStaleness} before they arrive.
+     * Without a budget, a read is as new as the token on the shards that the token covers, and current on the others.
+     */
+    public Session withMaxStaleness(Duration maxStaleness) {
+        if (maxStaleness.isNegative()) {
+            throw new IllegalArgumentException("maxStaleness must be >= 0, was " + maxStaleness);
+        }
+        return new Session(executor, tokens, maxStaleness.toMillis());
+    }
+
+    /** Returns the text that continues this session elsewhere. It is empty before the first reply. */
+    public String getToken() {
+        return String.join(",", tokens.getAll());
+    }
+
+    /** Makes this session see all that the session of {@code token} has seen. */
+    public void mergeToken(String token) {
+        if (!token.matches("[ -~]*")) {
+            throw new IllegalArgumentException("token must be printable ASCII");
+        }
+        Arrays.stream(token.split(","))
+                .map(String::strip)
+                .filter(part -> !part.isEmpty())
+                .forEach(part -> tokens.replace(List.of(), part));
+    }
+
+    /** Commits a payout, or returns the one that the same request has committed before. */
+    public Payout submitPayout(PayoutRequest request) {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/payouts", request), tokens, Payout.class);
+    }
+
+    /** Submits any number of payouts, not atomically, and retries those that fail transiently. Returns their results in order. */
+    public List<Result> submitPayouts(List<PayoutRequest> requests) {
+        return executor.executeBulk(
+                requests,
+                batch -> new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/payout-batches", Map.of("payouts", batch)),
+                tokens);
+    }
+
+    public Optional<Payout> findPayout(String idempotencyKey) {
+        return findPayout(idempotencyKey, null);
+    }
+
+    /** Reads a payout. Its {@code accountId} saves the key lookup; with another account the result is empty. */
+    public Optional<Payout> findPayout(String idempotencyKey, @Nullable String accountId) {
+        return find(
+                ApiRequest.addParameter("/v1/payouts/" + ApiRequest.encode(idempotencyKey), "account_id", accountId),
+                Payout.class);
+    }
+
+    /** Reads any number of payouts. Returns their results in order, with the error {@code not_found} for an unknown key. */
+    public List<Result> lookUpPayouts(List<String> idempotencyKeys) {
+        String target = addStaleness("/v1/payout-lookups");
+        return executor.executeBulk(
+                idempotencyKeys,
+                batch -> new ApiRequest(ApiRequest.Kind.READ, target, Map.of("idempotency_keys", batch)),
+                tokens);
+    }
+
+    public Optional<Account> findAccount(String accountId) {
+        return find("/v1/accounts/" + ApiRequest.encode(accountId), Account.class);
+    }
+
+    /** Lists an account's payouts, newest first. */
+    public Listing<Payout> listAccountPayouts(String accountId) {
+        return executor.list(
+                addStaleness("/v1/accounts/" + ApiRequest.encode(accountId) + "/payouts"), tokens, Payout.class);
+    }
+
+    private <T> Optional<T> find(String target, Class<T> type) {
+        try {
+            return Optional.of(
+                    executor.execute(new ApiRequest(ApiRequest.Kind.READ, addStaleness(target), null), tokens, type));
+        } catch (PayoutdbException.NotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    private String addStaleness(String target) {
+        return ApiRequest.addParameter(target, "max_staleness_ms", maxStalenessMs);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.payoutdb.client.model;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The acknowledged payouts that a promoted node had not received. The OpenAPI file describes each field. */
+public record GapLedger(
+        String id,
+        String incidentId,
+        int shard,
+        long oldEpoch,
+        long newEpoch,
+        @Nullable String oldPrimary,
+        String newPrimary,
+        String cause,
+        @Nullable Attribution requestedBy,
+        long replayPosition,
+        long endPosition,
+        boolean complete,
+        @Nullable UnknownRange unknownRange,
+        boolean signedOff,
+        @Nullable Attribution signedOffBy,
+        List<String> signOffBlockers,
+        @Nullable Instant promotedAt,
+        @Nullable Instant reconciledAt,
+        @Nullable Instant signedOffAt,
+        Timeline timeline,
+        Counts counts,
+        List<Total> totals,
+        @Nullable List<Total> signedOffTotals,
+        List<Contradiction> contradictions,
+        long contradictionCount,
+        long settledContradictionCount,
+        @Nullable Comparison comparison,
+        Sources sources,
+        @Nullable Forced forced) {
+    public long countEntries() {
+        return counts.recovered() + counts.reconstructed() + counts.unresolved();
+    }
+
+    public long countEntries(PayoutState state) {
+        return totals.stream()
+                .filter(total -> total.state() == state)
+                .mapToLong(Total::count)
+                .sum();
+    }
+
+    /** The log positions of which a forced failover knows nothing. */
+    public record UnknownRange(long afterPosition) {}
+
+    /** The steps before the promotion. */
+    public record Timeline(
+            @Nullable Instant lastHeartbeatAt,
+            @Nullable Instant detectedAt,
+            @Nullable Instant epochTakenAt,
+            @Nullable Instant sealedAt,
+            @Nullable Instant gapCopiedAt) {}
+
+    /** The entries by status. */
+    public record Counts(long recovered, long reconstructed, long unresolved) {}
+
+    /** A source that disagrees with the witnessed evidence. */
+    public record Contradiction(String idempotencyKey, String source, String explanation) {}
+
+    /** The background comparison with the provider's whole log. */
+    public record Comparison(
+            long receiptCount, long mismatchCount, @Nullable Instant completedAt) {}
+
+    /** The sources of the cross-check. */
+    public record Sources(List<String> checked, List<String> unreachable) {}
+
+    /** The extra steps of a forced failover. */
+    public record Forced(@Nullable Attribution fenceConfirmedBy, boolean receiptsRead, boolean claimsRebuilt) {}
+}

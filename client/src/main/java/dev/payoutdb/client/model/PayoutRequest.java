@@ -1,0 +1,34 @@
+package dev.payoutdb.client.model;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order to pay. Store {@code idempotencyKey}, or derive it from stored data, before the first submission.
+ *
+ * @param amountMinor the amount in the currency's minor unit, such as cents
+ * @param replaces the key of a cancelled payout of the same account
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record PayoutRequest(
+        String idempotencyKey,
+        String accountId,
+        long amountMinor,
+        String currency,
+        Destination destination,
+        @Nullable String reference,
+        @Nullable Map<String, String> metadata,
+        @Nullable String replaces) {
+    public PayoutRequest {
+        requireNonNull(idempotencyKey, "idempotencyKey is null");
+        metadata = metadata == null ? null : Map.copyOf(metadata);
+    }
+
+    public PayoutRequest(
+            String idempotencyKey, String accountId, long amountMinor, String currency, Destination destination) {
+        this(idempotencyKey, accountId, amountMinor, currency, destination, null, null, null);
+    }
+}

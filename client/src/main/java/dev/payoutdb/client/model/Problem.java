@@ -1,0 +1,31 @@
+package dev.payoutdb.client.model;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An error of a request, or of one item in a batch.
+ *
+ * @param status the HTTP status, or 0 if there was no usable reply
+ * @param code the API's code, or {@code connection_failed}, {@code tls_failed}, {@code invalid_reply} or {@code interrupted}
+ * @param outcome null for a read
+ */
+public record Problem(
+        int status,
+        String code,
+        String detail,
+        @Nullable Outcome outcome,
+        @Nullable String field,
+        @Nullable String ledgerId)
+        implements Serializable {
+    /** Returns whether the same request may succeed later. */
+    @JsonIgnore
+    public boolean isTransient() {
+        return status == 0 || status == 408 || status == 429 || status >= 500;
+    }
+
+    public Problem withOutcome(@Nullable Outcome newOutcome) {
+        return new Problem(status, code, detail, newOutcome, field, ledgerId);
+    }
+}
