@@ -1,15 +1,18 @@
 package dev.payoutdb.server.coordinator;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 
-/** ZooKeeper's quorum peer, which here reports its start and dials only the configured addresses. */
+/** ZooKeeper's quorum peer, which here reports its start, fsyncs its snapshots and dials only the configured addresses. */
 final class EnsemblePeer extends QuorumPeer {
     private final CompletableFuture<EnsemblePeer> started;
 
@@ -21,6 +24,17 @@ final class EnsemblePeer extends QuorumPeer {
     public synchronized void start() {
         super.start();
         started.complete(this);
+    }
+
+    @Override
+    public void setTxnFactory(FileTxnSnapLog factory) {
+        try {
+            super.setTxnFactory(new DurableSnapshotLog(
+                    factory.getDataLogDir().getParentFile(),
+                    factory.getSnapDir().getParentFile()));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot open ZooKeeper's snapshotDirectory=" + factory.getSnapDir(), e);
+        }
     }
 
     /** Returns whether this member leads a quorum, or has synced with a leader that does. */
