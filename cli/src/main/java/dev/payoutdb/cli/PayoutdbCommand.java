@@ -1,6 +1,7 @@
 package dev.payoutdb.cli;
 
 import com.google.common.base.Throwables;
+import dev.payoutdb.cli.audit.AuditCommand;
 import dev.payoutdb.cli.bench.BenchCommand;
 import dev.payoutdb.cli.bench.ChaosCommand;
 import dev.payoutdb.cli.cluster.ClusterCommand;
@@ -16,6 +17,7 @@ import dev.payoutdb.cli.operator.PromotionCommand;
 import dev.payoutdb.cli.operator.SiteCommand;
 import dev.payoutdb.cli.operator.StatusCommand;
 import dev.payoutdb.cli.operator.UncertainCommand;
+import dev.payoutdb.cli.pay.PayCommand;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.server.config.ConfigurationException;
@@ -42,6 +44,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            PayCommand.class,
             StatusCommand.class,
             LedgerCommand.class,
             UncertainCommand.class,
@@ -51,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PromotionCommand.SwitchoverCommand.class,
             SiteCommand.class,
             ActionsCommand.class,
+            AuditCommand.class,
             ProviderMain.class,
             InitCommand.class,
             FormatCommand.class,

@@ -173,6 +173,7 @@ public final class CsvInput implements Closeable {
             char separator = SEPARATORS.charAt(index);
             Iterator<CsvRecord> candidates = createReaderBuilder(separator)
                     .allowUnclosedQuote(true)
+                    .trimWhitespacesAroundQuotes(false)
                     .allowExtraCharsAfterClosingQuote(true)
                     .ofCsvRecord(start)
                     .iterator();

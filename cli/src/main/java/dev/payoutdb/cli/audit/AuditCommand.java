@@ -1,0 +1,184 @@
+package dev.payoutdb.cli.audit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.payoutdb.cli.csv.CsvCells;
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.PendingFile;
+import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.SpillPartitions;
+import dev.payoutdb.cli.support.Table;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.ClientOptions;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.ProviderClient;
+import dev.payoutdb.client.model.Shard;
+import dev.payoutdb.testbed.cluster.ClusterFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Balances the database against the provider's log. */
+@Command(
+        name = "audit",
+        description =
+                "Balance every payout against the provider's whole log, for each currency. Exits with 4 if they differ.")
+public final class AuditCommand extends OperatorCommand {
+    @Option(
+            names = "--provider-url",
+            paramLabel = "U",
+            description =
+                    "The provider. Required with --url. Its token is $PAYOUTDB_PROVIDER_TOKEN or --provider-token-file.")
+    private @Nullable URI providerUrl;
+
+    @Option(
+            names = "--provider-token-file",
+            paramLabel = "F",
+            description = "Read the provider's token from this file.")
+    private @Nullable Path providerTokenFile;
+
+    @Option(
+            names = "--provider-ca-file",
+            paramLabel = "F",
+            description = "The PEM certificate that signs the provider's certificate.")
+    private @Nullable Path providerCaFile;
+
+    @Option(
+            names = "--settle-timeout",
+            paramLabel = "S",
+            defaultValue = "10",
+            description =
+                    "Seconds to wait for payouts in flight, and for receipts to become visible. Default: ${DEFAULT-VALUE}.")
+    private int settleTimeoutSeconds;
+
+    @Option(names = "--report", paramLabel = "F", description = "Write every finding to this CSV file.")
+    private @Nullable Path reportPath;
+
+    @Override
+    protected boolean isLongRunning() {
+        return true;
+    }
+
+    @Override
+    protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
+            throws IOException, InterruptedException {
+        checkUsage(settleTimeoutSeconds >= 0, "--settle-timeout must be at least 0");
+        ClientOptions providerOptions = createProviderOptions();
+        List<Shard> shards = operator.listShards();
+        // The nodes' counts also size the partitions of a shard that has no primary at the moment.
+        long expectedRecordCount = 2
+                * shards.stream()
+                        .mapToLong(shard -> shard.nodes().stream()
+                                .mapToLong(node -> requireNonNullElse(node.payoutCount(), 0L))
+                                .max()
+                                .orElse(0))
+                        .sum();
+        AuditReport report;
+        try (ProviderClient provider = new ProviderClient(providerOptions);
+                PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath);
+                SpillPartitions<AuditRecord> partitions =
+                        new SpillPartitions<>(expectedRecordCount, AuditRecord.CODEC)) {
+            Auditor auditor = new Auditor(
+                    new HttpAuditSources(client, provider, shards.size()),
+                    Duration.ofSeconds(settleTimeoutSeconds),
+                    partitions);
+            try (Progress progress = terminal.startProgress("Reading", expectedRecordCount)) {
+                auditor.scanSources(progress);
+            }
+            writeLine(
+                    reportFile, CsvCells.BYTE_ORDER_MARK + CsvCells.formatRow("finding", "idempotency_key", "detail"));
+            try (Progress progress = terminal.startProgress("Comparing", expectedRecordCount)) {
+                report = auditor.compareRecords(
+                        finding -> writeLine(
+                                reportFile,
+                                CsvCells.formatRow(
+                                        finding.kind().toString(),
+                                        CsvCells.quoteText(finding.idempotencyKey()),
+                                        CsvCells.quoteText(finding.detail()))),
+                        progress);
+            }
+            if (reportFile != null) {
+                reportFile.commit();
+            }
+        }
+        printReport(report, terminal);
+        return report.balanced() ? ExitCodes.OK : ExitCodes.ATTENTION;
+    }
+
+    private ClientOptions createProviderOptions() throws IOException {
+        ClientOptions options;
+        if (providerUrl != null) {
+            options = new ClientOptions(
+                    List.of(providerUrl),
+                    readToken(providerTokenFile, "--provider-token-file", "PAYOUTDB_PROVIDER_TOKEN"));
+        } else {
+            ClusterFile cluster = readClusterFile();
+            checkUsage(cluster != null, "--url needs --provider-url");
+            options = new ClientOptions(
+                    List.of(URI.create(requireNonNull(cluster).providerUrl())), cluster.providerToken());
+        }
+        return options.setCaFile(providerCaFile).setRetryTimeout(getRetryTimeout());
+    }
+
+    private static void writeLine(@Nullable PendingFile file, String line) {
+        try {
+            if (file != null) {
+                file.getOutput().write(line.getBytes(StandardCharsets.UTF_8));
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException("Cannot write the file of --report", error);
+        }
+    }
+
+    private void printReport(AuditReport report, Terminal terminal) {
+        if (json) {
+            terminal.printJson(report);
+            return;
+        }
+        Table balances = new Table(
+                "CURRENCY", ">PAID IN DATABASE", ">PAID AT PROVIDER", ">DIFFERENCE", ">PENDING", ">UNCERTAIN");
+        for (AuditReport.Balance balance : report.currencies()) {
+            String currency = balance.currency();
+            balances.addRow(
+                    currency,
+                    Text.formatAmount(balance.databasePaidMinor(), currency),
+                    Text.formatAmount(balance.providerPaidMinor(), currency),
+                    Text.formatAmount(balance.differenceMinor(), currency),
+                    Text.formatAmount(balance.pendingMinor(), currency),
+                    Text.formatAmount(balance.uncertainMinor(), currency));
+        }
+        terminal.printTable(balances);
+        terminal.printLine("");
+        if (!report.findings().isEmpty()) {
+            Table findings = new Table("FINDING", "KEY", "DETAIL");
+            report.findings()
+                    .forEach(finding -> findings.addRow(finding.kind(), finding.idempotencyKey(), finding.detail()));
+            terminal.printTable(findings);
+            terminal.printLine("");
+            report.findingCounts()
+                    .forEach((kind, count) -> terminal.printLine("%-24s%s".formatted(kind, Text.formatCount(count))));
+            if (report.findingCounts().values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum()
+                    > report.findings().size()) {
+                terminal.printLine("Not all findings are shown. --report F lists all.");
+            }
+        }
+        terminal.printLine("%s: %s payouts, %s receipts"
+                .formatted(
+                        report.balanced() ? "Balanced" : "NOT BALANCED",
+                        Text.formatCount(report.payoutCount()),
+                        Text.formatCount(report.receiptCount())));
+    }
+}

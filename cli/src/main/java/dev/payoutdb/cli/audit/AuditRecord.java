@@ -1,0 +1,87 @@
+package dev.payoutdb.cli.audit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.payoutdb.cli.support.SpillFile;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.ProviderClient;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutState;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * What the audit compares of a payout or a receipt.
+ *
+ * @param state a payout's state, or a receipt's result
+ * @param receiptId empty if a payout has none
+ * @param isOperatorResolved whether an operator has closed the payout
+ */
+record AuditRecord(
+        boolean isReceipt,
+        String key,
+        String accountId,
+        long amountMinor,
+        String currency,
+        PayoutState state,
+        String receiptId,
+        boolean isOperatorResolved) {
+    private static final PayoutState[] STATES = PayoutState.values();
+
+    static final SpillFile.Codec<AuditRecord> CODEC = new SpillFile.Codec<>() {
+        @Override
+        @SuppressWarnings("EnumOrdinal") // The file does not outlive the process.
+        public void write(DataOutput output, AuditRecord record) throws IOException {
+            output.writeBoolean(record.isReceipt());
+            output.writeUTF(record.key());
+            output.writeUTF(record.accountId());
+            output.writeLong(record.amountMinor());
+            output.writeUTF(record.currency());
+            output.writeByte(record.state().ordinal());
+            output.writeUTF(record.receiptId());
+            output.writeBoolean(record.isOperatorResolved());
+        }
+
+        @Override
+        public AuditRecord read(DataInput input) throws IOException {
+            return new AuditRecord(
+                    input.readBoolean(),
+                    input.readUTF(),
+                    input.readUTF(),
+                    input.readLong(),
+                    input.readUTF(),
+                    STATES[input.readByte()],
+                    input.readUTF(),
+                    input.readBoolean());
+        }
+    };
+
+    static AuditRecord fromPayout(Payout payout) {
+        return new AuditRecord(
+                false,
+                payout.idempotencyKey(),
+                payout.accountId(),
+                payout.amountMinor(),
+                payout.currency(),
+                payout.state(),
+                requireNonNullElse(payout.receiptId(), ""),
+                payout.resolution() != null);
+    }
+
+    static AuditRecord fromReceipt(ProviderClient.Receipt receipt) {
+        return new AuditRecord(
+                true,
+                receipt.idempotencyKey(),
+                receipt.accountId(),
+                receipt.amountMinor(),
+                receipt.currency(),
+                receipt.result(),
+                receipt.receiptId(),
+                false);
+    }
+
+    String formatAmount() {
+        return Text.formatAmount(amountMinor, currency) + " " + currency;
+    }
+}

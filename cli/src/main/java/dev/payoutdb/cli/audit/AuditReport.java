@@ -1,0 +1,130 @@
+package dev.payoutdb.cli.audit;
+
+import dev.payoutdb.cli.support.Sum;
+import dev.payoutdb.client.model.PayoutState;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The result of an audit.
+ *
+ * @param findings the first findings of each kind
+ */
+record AuditReport(
+        boolean balanced,
+        long payoutCount,
+        long receiptCount,
+        List<Balance> currencies,
+        Map<String, Long> findingCounts,
+        List<Finding> findings) {
+    /** One currency. {@code differenceMinor} is what the provider paid, less what the database calls paid. */
+    record Balance(
+            String currency,
+            long databasePaidCount,
+            BigInteger databasePaidMinor,
+            long providerPaidCount,
+            BigInteger providerPaidMinor,
+            BigInteger differenceMinor,
+            long pendingCount,
+            BigInteger pendingMinor,
+            long uncertainCount,
+            BigInteger uncertainMinor) {}
+
+    /** Sums the keys that have been compared. It is thread-safe. */
+    static final class Builder {
+        private static final int MAX_FINDINGS_PER_KIND = 20;
+
+        private record Group(String currency, boolean isReceipt, PayoutState state) {}
+
+        private final Consumer<Finding> findingListener;
+        private final Map<Group, Sum> sums = new HashMap<>();
+        private final Map<Finding.Kind, Long> findingCounts = new EnumMap<>(Finding.Kind.class);
+        private final List<Finding> findings = new ArrayList<>();
+
+        Builder(Consumer<Finding> findingListener) {
+            this.findingListener = findingListener;
+        }
+
+        synchronized void addKeys(Collection<KeyRecords> keys) {
+            for (KeyRecords records : keys) {
+                if (records.payout != null) {
+                    addRecord(records.payout);
+                }
+                records.receipts.forEach(this::addRecord);
+                for (Finding finding : records.listFindings()) {
+                    findingListener.accept(finding);
+                    if (findingCounts.merge(finding.kind(), 1L, Long::sum) <= MAX_FINDINGS_PER_KIND) {
+                        findings.add(finding);
+                    }
+                }
+            }
+        }
+
+        private void addRecord(AuditRecord record) {
+            sums.computeIfAbsent(new Group(record.currency(), record.isReceipt(), record.state()), _ -> new Sum())
+                    .add(record.amountMinor());
+        }
+
+        synchronized AuditReport build() {
+            List<Balance> balances = sums.keySet().stream()
+                    .map(Group::currency)
+                    .distinct()
+                    .sorted()
+                    .map(this::createBalance)
+                    .toList();
+            Map<String, Long> counts = new LinkedHashMap<>();
+            for (Finding.Kind kind : Finding.Kind.values()) {
+                counts.put(kind.toString(), findingCounts.getOrDefault(kind, 0L));
+            }
+            return new AuditReport(
+                    findings.isEmpty()
+                            && balances.stream()
+                                    .allMatch(
+                                            balance -> balance.differenceMinor().signum() == 0),
+                    countRecords(false),
+                    countRecords(true),
+                    balances,
+                    counts,
+                    findings.stream()
+                            .sorted(Comparator.comparing(Finding::kind).thenComparing(Finding::idempotencyKey))
+                            .toList());
+        }
+
+        private long countRecords(boolean isReceipt) {
+            return sums.entrySet().stream()
+                    .filter(entry -> entry.getKey().isReceipt() == isReceipt)
+                    .mapToLong(entry -> entry.getValue().getCount())
+                    .sum();
+        }
+
+        private Balance createBalance(String currency) {
+            Sum database = getSum(currency, false, PayoutState.PAID);
+            Sum provider = getSum(currency, true, PayoutState.PAID);
+            Sum pending = getSum(currency, false, PayoutState.PENDING);
+            Sum uncertain = getSum(currency, false, PayoutState.UNCERTAIN);
+            return new Balance(
+                    currency,
+                    database.getCount(),
+                    database.getAmountMinor(),
+                    provider.getCount(),
+                    provider.getAmountMinor(),
+                    provider.getAmountMinor().subtract(database.getAmountMinor()),
+                    pending.getCount(),
+                    pending.getAmountMinor(),
+                    uncertain.getCount(),
+                    uncertain.getAmountMinor());
+        }
+
+        private Sum getSum(String currency, boolean isReceipt, PayoutState state) {
+            return sums.getOrDefault(new Group(currency, isReceipt, state), new Sum());
+        }
+    }
+}

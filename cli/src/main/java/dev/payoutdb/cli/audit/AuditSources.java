@@ -1,0 +1,20 @@
+package dev.payoutdb.cli.audit;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The two sides of an audit. Every method is called from several threads. */
+interface AuditSources {
+    int getShardCount();
+
+    void scanPayouts(int shard, Consumer<List<AuditRecord>> pageConsumer);
+
+    /** Reads the provider's log in order, after {@code afterReceiptId} or from its start, to its present end. */
+    void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer);
+
+    /** Returns the current payouts of {@code keys}, and omits the keys that are proven absent. */
+    List<AuditRecord> lookUpPayouts(List<String> keys);
+
+    List<AuditRecord> lookUpReceipts(List<String> keys);
+}

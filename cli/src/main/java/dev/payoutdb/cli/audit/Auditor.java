@@ -1,0 +1,120 @@
+package dev.payoutdb.cli.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.SpillPartitions;
+import dev.payoutdb.cli.support.Tasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins all payouts with all receipts by key, through hash partitions on disk.
+ *
+ * <p>Neither scan is a snapshot, so while payouts flow one side of a key can be older than the other. The older side of such a
+ * key is read again until they agree, or until {@code settleTimeout} after the scans. States only move forward and receipts are
+ * never removed, so a repeated read cannot hide a real difference.
+ */
+final class Auditor {
+    private static final int SCAN_THREAD_COUNT = 8;
+    private static final int JOIN_THREAD_COUNT = 4;
+    private static final int LOOKUP_SIZE = 1_000;
+    private static final Duration RECHECK_INTERVAL = Duration.ofMillis(250);
+
+    private final AuditSources sources;
+    private final Duration settleTimeout;
+    private final SpillPartitions<AuditRecord> partitions;
+    private volatile @Nullable String lastReceiptId;
+
+    Auditor(AuditSources sources, Duration settleTimeout, SpillPartitions<AuditRecord> partitions) {
+        this.sources = sources;
+        this.settleTimeout = settleTimeout;
+        this.partitions = partitions;
+    }
+
+    /** Copies both sides into the partitions. */
+    void scanSources(Progress progress) throws IOException, InterruptedException {
+        Consumer<List<AuditRecord>> pageConsumer = page -> {
+            page.forEach(record -> partitions.append(record.key(), record));
+            progress.advance(page.size());
+        };
+        Runnable receiptScan = () -> sources.scanReceipts(lastReceiptId, page -> {
+            pageConsumer.accept(page);
+            if (!page.isEmpty()) {
+                lastReceiptId = page.getLast().receiptId();
+            }
+        });
+        List<Runnable> scans = new ArrayList<>(List.of(receiptScan));
+        IntStream.range(0, sources.getShardCount())
+                .forEach(shard -> scans.add(() -> sources.scanPayouts(shard, pageConsumer)));
+        Tasks.runAll(scans, SCAN_THREAD_COUNT, scan -> {
+            scan.run();
+            return scan;
+        });
+        // The payouts that were paid during the shards' scans have their receipts at the end of the log.
+        receiptScan.run();
+    }
+
+    AuditReport compareRecords(Consumer<Finding> findingListener, Progress progress)
+            throws IOException, InterruptedException {
+        AuditReport.Builder report = new AuditReport.Builder(findingListener);
+        long deadlineNanos = System.nanoTime() + settleTimeout.toNanos();
+        Tasks.runAll(partitions.getPartitions(), JOIN_THREAD_COUNT, partition -> {
+            List<AuditRecord> records = partition.readNext(Integer.MAX_VALUE);
+            partition.close();
+            Map<String, KeyRecords> keys = HashMap.newHashMap(records.size());
+            records.forEach(record ->
+                    keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
+            settleKeys(keys, deadlineNanos);
+            report.addKeys(keys.values());
+            progress.advance(records.size());
+            return partition;
+        });
+        return report.build();
+    }
+
+    /** Reads the older side of each unsettled key again, at least once. */
+    private void settleKeys(Map<String, KeyRecords> keys, long deadlineNanos) throws InterruptedException {
+        List<KeyRecords> unsettledKeys = selectUnsettled(keys.values());
+        while (!unsettledKeys.isEmpty()) {
+            boolean isLastRound = System.nanoTime() - deadlineNanos >= 0;
+            for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isReceiptMissing)) {
+                sources.lookUpReceipts(batch)
+                        .forEach(receipt ->
+                                requireNonNull(keys.get(receipt.key())).add(receipt));
+            }
+            for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isPayoutBehind)) {
+                sources.lookUpPayouts(batch).forEach(payout -> requireNonNull(keys.get(payout.key())).payout = payout);
+            }
+            // A payout is committed before it is sent, so a current read that lacks it is final.
+            unsettledKeys = selectUnsettled(unsettledKeys).stream()
+                    .filter(records -> records.payout != null)
+                    .toList();
+            if (isLastRound || unsettledKeys.isEmpty()) {
+                return;
+            }
+            Thread.sleep(RECHECK_INTERVAL);
+        }
+    }
+
+    private static List<KeyRecords> selectUnsettled(Collection<KeyRecords> keys) {
+        return keys.stream()
+                .filter(records -> records.isPayoutBehind() || records.isReceiptMissing())
+                .toList();
+    }
+
+    private static List<List<String>> splitKeys(List<KeyRecords> keys, Predicate<KeyRecords> filter) {
+        return Lists.partition(
+                keys.stream().filter(filter).map(records -> records.key).toList(), LOOKUP_SIZE);
+    }
+}

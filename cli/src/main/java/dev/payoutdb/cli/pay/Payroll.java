@@ -1,0 +1,115 @@
+package dev.payoutdb.cli.pay;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.cli.csv.CsvInput;
+import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.SpillFile;
+import dev.payoutdb.cli.support.SpillPartitions;
+import dev.payoutdb.cli.support.Sum;
+import dev.payoutdb.client.model.PayoutRequest;
+import java.io.Closeable;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A whole payroll file, validated. Its rows are copied to a temporary file, so that memory is bounded, and what is sent is what
+ * was validated even if the file changes.
+ */
+final class Payroll implements Closeable {
+    private static final int MIN_ROW_BYTES = 50;
+
+    private record KeyRow(String key, long rowNumber) {}
+
+    private final SpillFile<PayrollRow> rows = new SpillFile<>(PayrollRow.CODEC);
+    private final Map<String, Sum> totals = new TreeMap<>();
+    private List<String> ignoredColumns = List.of();
+    private long rowCount;
+
+    Payroll() throws IOException {}
+
+    /** Reads the file, and adds each invalid or repeated row to {@code problems}. */
+    void readFile(Path path, PayrollOptions options, RowProblems problems, Progress progress) throws IOException {
+        try (CsvInput input = new CsvInput(path, options.charset, RowParser.REQUIRED_COLUMNS);
+                SpillPartitions<KeyRow> keys =
+                        new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
+            RowParser parser = new RowParser(input, options);
+            ignoredColumns = parser.getIgnoredColumns();
+            for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
+                rowCount++;
+                progress.advance(1);
+                try {
+                    PayoutRequest request = parser.parseRow(row);
+                    rows.append(new PayrollRow(row.number(), request));
+                    keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), row.number()));
+                    totals.computeIfAbsent(request.currency(), _ -> new Sum()).add(request.amountMinor());
+                } catch (InvalidRowException error) {
+                    problems.add(new RowProblems.RowProblem(
+                            row.number(), "", "invalid", requireNonNull(error.getMessage())));
+                }
+            }
+            if (rowCount == 0) {
+                throw input.createError("the file has a header, but no payouts");
+            }
+            String cause = options.payRun == null
+                    ? "repeats the idempotency_key of row "
+                    : "needs a distinct value in a split column (see --split-column), because it repeats the account of row ";
+            for (SpillFile<KeyRow> partition : keys.getPartitions()) {
+                findRepeatedKeys(partition, cause, problems);
+            }
+        }
+    }
+
+    private static void findRepeatedKeys(SpillFile<KeyRow> partition, String cause, RowProblems problems)
+            throws IOException {
+        Map<String, Long> firstRowNumbers = new HashMap<>();
+        for (KeyRow row : partition.readNext(Integer.MAX_VALUE)) {
+            Long firstRowNumber = firstRowNumbers.putIfAbsent(row.key(), row.rowNumber());
+            if (firstRowNumber != null) {
+                problems.add(new RowProblems.RowProblem(row.rowNumber(), row.key(), "invalid", cause + firstRowNumber));
+            }
+        }
+    }
+
+    List<PayrollRow> readRows(int maxCount) throws IOException {
+        return rows.readNext(maxCount);
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    Map<String, Sum> getTotals() {
+        return totals;
+    }
+
+    List<String> getIgnoredColumns() {
+        return ignoredColumns;
+    }
+
+    @Override
+    public void close() throws IOException {
+        rows.close();
+    }
+
+    private static final class KeyRowCodec implements SpillFile.Codec<KeyRow> {
+        @Override
+        public void write(DataOutput output, KeyRow row) throws IOException {
+            output.writeUTF(row.key());
+            output.writeLong(row.rowNumber());
+        }
+
+        @Override
+        public KeyRow read(DataInput input) throws IOException {
+            return new KeyRow(input.readUTF(), input.readLong());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.payoutdb.cli.pay;
+
+import com.google.common.base.Strings;
+import dev.payoutdb.cli.support.SpillFile;
+import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.PayoutRequest;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** A valid row of a payroll file. */
+record PayrollRow(long rowNumber, PayoutRequest request) {
+    static final SpillFile.Codec<PayrollRow> CODEC = new SpillFile.Codec<>() {
+        @Override
+        public void write(DataOutput output, PayrollRow row) throws IOException {
+            PayoutRequest request = row.request();
+            output.writeLong(row.rowNumber());
+            output.writeUTF(request.idempotencyKey());
+            output.writeUTF(request.accountId());
+            output.writeLong(request.amountMinor());
+            output.writeUTF(request.currency());
+            output.writeUTF(request.destination().routingNumber());
+            output.writeUTF(request.destination().accountNumber());
+            output.writeUTF(request.destination().holderName());
+            output.writeUTF(Strings.nullToEmpty(request.reference()));
+            output.writeUTF(Strings.nullToEmpty(request.replaces()));
+        }
+
+        @Override
+        public PayrollRow read(DataInput input) throws IOException {
+            return new PayrollRow(
+                    input.readLong(),
+                    new PayoutRequest(
+                            input.readUTF(),
+                            input.readUTF(),
+                            input.readLong(),
+                            input.readUTF(),
+                            new Destination(input.readUTF(), input.readUTF(), input.readUTF()),
+                            Strings.emptyToNull(input.readUTF()),
+                            null,
+                            Strings.emptyToNull(input.readUTF())));
+        }
+    };
+}

@@ -1,0 +1,65 @@
+package dev.payoutdb.cli.pay;
+
+import dev.payoutdb.cli.csv.CsvCells;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that were not paid. It keeps the first ones for display, and writes all to an optional report. It is thread-safe. */
+final class RowProblems {
+    private static final int MAX_KEPT_COUNT = 20;
+
+    /** {@code result} is {@code invalid}, or the name of a {@link PayrollSender.RowResult}. */
+    record RowProblem(long row, String idempotencyKey, String result, String cause) {}
+
+    private final @Nullable OutputStream report;
+    private final List<RowProblem> firstProblems = new ArrayList<>();
+    private long count;
+
+    RowProblems(@Nullable OutputStream report) {
+        this.report = report;
+        writeReport(CsvCells.BYTE_ORDER_MARK + CsvCells.formatRow("row", "idempotency_key", "result", "cause"));
+    }
+
+    synchronized void add(RowProblem problem) {
+        count++;
+        if (firstProblems.size() < MAX_KEPT_COUNT
+                || problem.row() < firstProblems.getLast().row()) {
+            firstProblems.add(problem);
+            firstProblems.sort(Comparator.comparingLong(RowProblem::row));
+            if (firstProblems.size() > MAX_KEPT_COUNT) {
+                firstProblems.removeLast();
+            }
+        }
+        if (report != null) {
+            writeReport(CsvCells.formatRow(
+                    Long.toString(problem.row()),
+                    CsvCells.quoteText(problem.idempotencyKey()),
+                    problem.result(),
+                    CsvCells.quoteText(problem.cause())));
+        }
+    }
+
+    synchronized long getCount() {
+        return count;
+    }
+
+    synchronized List<RowProblem> getFirstProblems() {
+        return List.copyOf(firstProblems);
+    }
+
+    private void writeReport(String line) {
+        try {
+            if (report != null) {
+                report.write(line.getBytes(StandardCharsets.UTF_8));
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException("Cannot write the file of --report", error);
+        }
+    }
+}
