@@ -37,7 +37,7 @@ public enum Setting {
     /** How long a router tries to answer a read before it refuses. */
     READ_TIMEOUT_MS(2_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */
-    PRIMARY_READ_SHARE_PERCENT(30),
+    PRIMARY_READ_SHARE_PERCENT(50),
     /** 1 lets a lagging follower answer for rows that have not changed since its position. 0 is for measurement. */
     CHANGE_STREAM_ENABLED(1),
     /** 1 lets a router reuse an answer for later reads that the same proof satisfies. 0 is for measurement. */

@@ -35,6 +35,11 @@ final class ReadDispatcher {
     /** The longest that a follower queues and holds a query. A later result was lost. */
     private static final long RESULT_SLACK_MS = 600;
 
+    /** An overload is reported late, or clients that retry at once would saturate this loop, and delay its writes. */
+    private static final long MIN_REFUSAL_DELAY_MS = 200;
+
+    private static final long MAX_REFUSAL_DELAY_MS = 500;
+
     /** One message to one node. An entry of {@code reads} becomes null when its attempt ends. */
     private static final class Batch {
         final NodeState node;
@@ -305,7 +310,13 @@ final class ReadDispatcher {
                                         "code",
                                         code.name().toLowerCase(Locale.ROOT)))
                 .increment();
-        failRead(read, error);
+        if (error.code() != ErrorCode.OVERLOADED || pendingCount > MAX_PENDING_COUNT) {
+            failRead(read, error);
+            return;
+        }
+        read.finished = true;
+        loop.schedule(
+                environment.random().nextLong(MIN_REFUSAL_DELAY_MS, MAX_REFUSAL_DELAY_MS), () -> failRead(read, error));
     }
 
     private void failRead(ShardRead read, RouterError error) {

@@ -19,7 +19,8 @@ class ReadOverloadTest {
     private static final String ACCOUNT = createId("account", 0);
 
     private static ModelCluster createLaggingCluster(boolean cacheEnabled) {
-        ModelCluster cluster = new ModelCluster(1, Map.of(Setting.READ_CACHE_ENABLED, cacheEnabled ? 1L : 0L));
+        ModelCluster cluster = new ModelCluster(
+                1, Map.of(Setting.READ_CACHE_ENABLED, cacheEnabled ? 1L : 0L, Setting.PRIMARY_READ_SHARE_PERCENT, 30L));
         cluster.setStalled(true);
         cluster.pay("key", ACCOUNT);
         cluster.runtime.runFor(5_000);
@@ -56,6 +57,7 @@ class ReadOverloadTest {
                 .mapToInt(message -> message.envelope().getReadRequest().getQueriesCount())
                 .sum();
         assertThat(forwardedCount).isLessThan(12_000);
+        cluster.runtime.runFor(600);
         List<RouterError> errors = responses.stream()
                 .filter(response -> response.result() instanceof Result.Failure)
                 .map(response -> ModelCluster.getError(response.result()))
@@ -65,6 +67,24 @@ class ReadOverloadTest {
 
         sendReads(cluster, 2, 3_000);
         assertThat(sendReads(cluster, 2, 500)).allMatch(response -> response.result() instanceof Result.Success);
+    }
+
+    @Test
+    void clientsThatRetryAtOnceAreSlowedDown() {
+        ModelCluster cluster = createLaggingCluster(false);
+        cluster.getNode(0, 0).lookupCostNanos = 100_000;
+        sendReads(cluster, 20, 2_000);
+        List<Long> refusalDelaysMs = new ArrayList<>();
+        long startMs = cluster.runtime.getNowMs();
+        for (int count = 0; count < 100; count++) {
+            cluster.router.readAccount(ACCOUNT, withBudget(1_000), response -> {
+                if (response.result() instanceof Result.Failure) {
+                    refusalDelaysMs.add(cluster.runtime.getNowMs() - startMs);
+                }
+            });
+        }
+        cluster.runtime.runFor(1_000);
+        assertThat(refusalDelaysMs).isNotEmpty().allMatch(delayMs -> delayMs >= 200);
     }
 
     @Test
