@@ -1,0 +1,84 @@
+# Faults on real processes
+
+**Problem.** The simulation does not run the sockets, TLS, RocksDB, ZooKeeper or the HTTP layer, and its checks share
+their author's reading of the protocol. `payoutdb chaos` and its checker were written from the promises and the OpenAPI
+file, without reading `core`, `storage` or `server`. `docs/benchmarks.md` states the rules.
+
+## Every run
+
+Each is `bin/payoutdb chaos --seed SEED OPTIONS` on two shards. Up to three ran at once on 32 cores that other builds
+shared, at load averages of 20 to 210. No run was repeated or left out.
+
+| Seed | Commit | Options | Failovers | Acknowledged | Only `not_committed` | Checked answers | Result |
+|---|---|---|---|---|---|---|---|
+| 101 | 888a557 | `--failovers 20 --max-duration 300` | 23 | 47,368 | 0 | 113,426 | passed |
+| 102 | 70f87b8 | `--failovers 70 --max-duration 600` | 71 | 165,571 | 0 | 547,730 | passed |
+| 103 | 70f87b8 | `--failovers 70 --max-duration 600 --sign-off manual` | 68 | 158,241 | 0 | 590,400 | passed |
+| 104 | 7ded825 | `--failovers 50 --max-duration 480 --faults old_disk_and_kill_primary,long_outage,destroy_site_and_resubmit` | 35 | 130,751 | 1,416 | 520,667 | passed |
+| 105 | 7ded825 | `--failovers 50 --max-duration 480 --sign-off manual --faults overlapping_faults` | 36 | 117,710 | 16 | 458,967 | passed |
+| 106 | f8f4991 | `--failovers 80 --max-duration 600 --jvm-options '*=-XX:TieredStopAtLevel=1'` | 82 | 172,149 | 0 | 554,662 | passed |
+| 107 | 97c4c03 | `--failovers 25 --max-duration 200 --faults destroy_site_without_gateways,destroy_site,lose_gateway_and_primary --jvm-options '*=-XX:TieredStopAtLevel=1'` | 25 | 53,979 | 0 | 144,031 | passed |
+| 108 | 97c4c03 | `--failovers 30 --max-duration 200 --sign-off manual --witness-layout one_region --faults destroy_primary,pause_primary,chained_failover,lose_witness_and_primary --jvm-options '*=-XX:TieredStopAtLevel=1'` | 31 | 64,452 | 0 | 192,205 | passed |
+
+In all: 371 failovers, 910,221 acknowledged payouts and 3,122,088 checked answers, with no violation, stall or
+crashed process. `ChaosIT` (seed 1, 8 failovers, 98 s) also passed on 97c4c03. The list of faults grew after seed 103,
+so a seed gives the same sequence only on its own commit.
+
+| Fault | Injected | Failovers | Switchovers and restarts | Gap entries | Unresolved | Uncertain |
+|---|---|---|---|---|---|---|
+| `kill_primary` | 10 | 16 | 0 | 10,835 | 0 | 0 |
+| `destroy_primary` | 18 | 26 | 0 | 21,984 | 0 | 0 |
+| `restart_primary` | 7 | 11 | 0 | 6,284 | 0 | 0 |
+| `isolate_primary` | 7 | 10 | 0 | 8,163 | 0 | 0 |
+| `isolate_primary_one_way` | 7 | 10 | 0 | 6,844 | 0 | 0 |
+| `kill_primary_and_standby` | 4 | 7 | 0 | 3,609 | 0 | 0 |
+| `chained_failover` | 17 | 54 | 0 | 38,205 | 0 | 0 |
+| `lose_coordinator_and_primary` | 4 | 7 | 0 | 6,294 | 0 | 0 |
+| `isolate_site` | 7 | 12 | 0 | 9,265 | 0 | 0 |
+| `pause_gateway_and_kill_primary` | 4 | 7 | 0 | 4,601 | 0 | 0 |
+| `provider_faults_and_kill_primary` | 7 | 9 | 0 | 8,369 | 0 | 1,151 |
+| `short_pause` | 8 | 0 | 0 | 0 | 0 | 0 |
+| `lose_follower` | 5 | 0 | 0 | 0 | 0 | 0 |
+| `pause_primary` | 14 | 23 | 0 | 20,990 | 0 | 0 |
+| `resume_primary_during_failover` | 6 | 11 | 0 | 8,197 | 0 | 0 |
+| `operator_failover` | 3 | 3 | 0 | 6,536 | 0 | 0 |
+| `switchover` | 3 | 0 | 5 | 0 | 0 | 0 |
+| `lose_witness_and_primary` | 9 | 15 | 0 | 18,401 | 0 | 0 |
+| `terminate_gateway_and_kill_primary` | 3 | 3 | 0 | 2,510 | 0 | 0 |
+| `lose_gateway_and_primary` | 12 | 18 | 0 | 21,314 | 0 | 1,713 |
+| `pause_site` | 3 | 6 | 0 | 1,469 | 0 | 0 |
+| `kill_site` | 3 | 4 | 0 | 3,065 | 0 | 0 |
+| `destroy_site` | 12 | 21 | 0 | 14,377 | 4,316 | 0 |
+| `kill_all_sites` | 3 | 0 | 6 | 0 | 0 | 1,402 |
+| `partition_regions` | 3 | 0 | 0 | 0 | 0 | 0 |
+| `stall_replication` | 3 | 0 | 0 | 0 | 0 | 0 |
+| `kill_router` | 3 | 0 | 0 | 0 | 0 | 0 |
+| `old_disk_and_kill_primary` | 9 | 29 | 0 | 29,887 | 0 | 0 |
+| `long_outage` | 2 | 2 | 0 | 11 | 0 | 0 |
+| `destroy_site_and_resubmit` | 6 | 18 | 0 | 20,845 | 0 | 0 |
+| `overlapping_faults` | 23 | 44 | 0 | 13,692 | 0 | 0 |
+| `destroy_site_without_gateways` | 3 | 5 | 0 | 2,773 | 447 | 0 |
+| **total** | 228 | 371 | 11 | 288,520 | 4,763 | 4,266 |
+
+The last two columns are counted at the end of a run. None of those payouts has a receipt.
+
+## What the first runs did not test
+
+- Seeds 101 to 103 had no payout whose every attempt was `not_committed`, because routers hold writes through a
+  failover. That rule could not have failed. `long_outage` keeps a shard down for 15 s, and produced 1,416.
+- With automatic sign-off, the time from promotion to sign-off is often near the 500 ms allowed for requests in flight,
+  so the rule for old-epoch arrivals has little to judge. `--sign-off manual` holds each ledger for 1.5 s.
+- They restored no old disk, and never overlapped unrelated faults. Seeds 104 and 105 added both.
+- Until b2adebd, a run did not wait for a wiped coordinator to rejoin before the next fault, so it could have left the
+  documented assumptions.
+
+## Limits
+
+- A killed process keeps its page cache, so a missing fsync passes here.
+- Uncertain payouts must overlap a gateway or provider fault, but their number is not bounded. Six gateway losses in
+  seed 107, each right after a burst of up to 3,000 payouts, left 1,713.
+- The checker's ability to fail is shown by planted violations in `HistoryCheckerTest`, and on real processes only by
+  checking one of two generators' histories as exclusive. No safety rule was removed from the server for these runs.
+- Forced failover, corrupt or full disks, and replacing a member are not among the faults.
+- An extra failover is a finding only during a fault that must cause none. CPU starvation did cause extra ones: one in
+  seed 101 during `pause_gateway_and_kill_primary`, and those in `baseline.md`.
