@@ -1,11 +1,13 @@
 package dev.payoutdb.simulation.audit;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.history.PayoutModel;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.Violation;
@@ -15,6 +17,7 @@ import dev.payoutdb.simulation.workload.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Checks what must hold once faults and traffic have stopped. */
 public final class FinalAudit {
@@ -36,30 +39,43 @@ public final class FinalAudit {
     /** Verifies that every shard accepts a new payout, and that the bank receives it. */
     public void verifyShardsPay() {
         long deadlineMs = getNowMs() + RECOVERY_TIMEOUT_MS;
-        List<PayoutRequest> requests = new ArrayList<>();
-        cluster.getShards().forEach(shard -> requests.add(clients.createRequest(shard, shard)));
+        for (int shard : cluster.getShards()) {
+            String key;
+            do {
+                key = writeProbe(shard, deadlineMs);
+            } while (!awaitReceipt(key, deadlineMs));
+        }
+    }
+
+    private String writeProbe(int shard, long deadlineMs) {
+        PayoutRequest request = clients.createRequest(shard, shard);
         Session session =
                 clients.createSession(cluster.getMachine("router-west").isRunning() ? Site.WEST : Site.EAST);
-        while (!requests.stream()
-                .allMatch(request -> clients.getWrites().isAcknowledged(request.getIdempotencyKey()))) {
-            verify(
-                    getNowMs() < deadlineMs,
-                    "shard-refuses-writes",
-                    "Not acknowledged within %s ms",
-                    RECOVERY_TIMEOUT_MS);
+        while (true) {
             cluster.<List<Result<WrittenPayout>>>awaitResult(
-                    WRITE_TIMEOUT_MS, onResults -> session.writePayouts(requests, onResults));
+                    WRITE_TIMEOUT_MS, onResults -> session.writePayouts(List.of(request), onResults));
+            if (clients.getWrites().isAcknowledged(request.getIdempotencyKey())) {
+                return request.getIdempotencyKey();
+            }
+            verify(getNowMs() < deadlineMs, "shard-refuses-writes", "shard=%s, for %s ms", shard, RECOVERY_TIMEOUT_MS);
             cluster.runFor(RETRY_INTERVAL_MS / 10);
         }
+    }
+
+    /** Returns false if the payout went to a pull that a crashed gateway had left behind, which proves nothing. */
+    private boolean awaitReceipt(String key, long deadlineMs) {
+        PayoutModel payout = requireNonNull(cluster.getMonitor().findPayout(key));
+        BooleanSupplier isReceived = () -> cluster.getBank().findReceipt(key) != null;
         verify(
                 cluster.tryRunUntil(
-                        () -> requests.stream()
-                                .allMatch(
-                                        request -> cluster.getBank().findReceipt(request.getIdempotencyKey()) != null),
-                        RECOVERY_TIMEOUT_MS),
+                                () -> isReceived.getAsBoolean() || cluster.hasGatewayCrashed(payout.getLastBatch()),
+                                deadlineMs - getNowMs())
+                        && getNowMs() < deadlineMs,
                 "shard-does-not-pay",
-                "The bank lacks one of %s",
-                requests.stream().map(PayoutRequest::getIdempotencyKey).toList());
+                "The bank lacks key=%s after %s ms",
+                key,
+                RECOVERY_TIMEOUT_MS);
+        return isReceived.getAsBoolean();
     }
 
     /** Waits until all shards pass the audits of payouts, ledgers and replicas, and returns their listings. */

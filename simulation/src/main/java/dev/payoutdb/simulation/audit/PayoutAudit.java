@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.GapStatus;
-import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
@@ -13,7 +12,6 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
-import dev.payoutdb.simulation.history.CommittedRecord;
 import dev.payoutdb.simulation.history.KnownChunk;
 import dev.payoutdb.simulation.history.LogModel;
 import dev.payoutdb.simulation.history.PayoutModel;
@@ -128,15 +126,9 @@ final class PayoutAudit {
 
     /** Only a lost request, or a gateway that crashed after it pulled, may leave a payout uncertain. */
     private boolean isUncertaintyExplained(PayoutModel logged) {
-        CommittedRecord batch = logged.getLastBatch();
-        if (batch == null || cluster.getTopology().getSetting(Setting.PROVIDER_REQUEST_BOUND_MS) > 0) {
-            return false;
-        }
-        OutboxBatch content = batch.content().getBatch();
-        return cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
-                || cluster.getMachine(content.getGateway()).getLastUncleanStopNanos()
-                        >= cluster.getMonitor()
-                                .getFirstPullNanos(content.getPull().getGatewayIncarnation());
+        return cluster.getTopology().getSetting(Setting.PROVIDER_REQUEST_BOUND_MS) == 0
+                && (cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
+                        || cluster.hasGatewayCrashed(logged.getLastBatch()));
     }
 
     private void verifyBodyIsLost(StoredPayout payout, PayoutModel logged, @Nullable Receipt receipt) {

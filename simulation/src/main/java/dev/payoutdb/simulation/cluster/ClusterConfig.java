@@ -48,8 +48,14 @@ public final class ClusterConfig {
                 .set(Setting.WITNESS_RETENTION_POSITIONS, random.drawLogUniform(1, 300) - 1)
                 .set(Setting.NODE_RETENTION_POSITIONS, random.drawLogUniform(1, 500) - 1)
                 .set(Setting.LOG_SEGMENT_BYTES, random.drawLogUniform(512, 32_768))
+                .set(Setting.RECEIPT_RETENTION_POSITIONS, random.drawLogUniform(16, 5_000))
                 .set(Setting.STATE_WRITE_INTERVAL_MS, random.drawLogUniform(20, 2_000))
                 .set(Setting.STATE_FLUSH_POSITIONS, random.drawLogUniform(1, 300));
+        if (random.drawChance(0.2)) {
+            config.set(Setting.LOG_SEGMENT_BYTES, random.drawLogUniform(512, 2_048))
+                    .set(Setting.WITNESS_RETENTION_POSITIONS, random.nextLong(10))
+                    .set(Setting.WITNESS_CAPACITY_BYTES, random.drawLogUniform(30_000, 100_000));
+        }
         config.maxBlockingMs = random.drawLogUniform(1, 20);
         config.bankLimits = new BankProvider.Limits(
                 (int) random.drawLogUniform(3, 1_000), random.drawChance(0.2) ? random.nextInt(20, 100) : 0);

@@ -3,11 +3,13 @@ package dev.payoutdb.simulation.cluster;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.external.SimulatedEnsemble;
+import dev.payoutdb.simulation.history.CommittedRecord;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.history.LogModel;
 import dev.payoutdb.simulation.history.ProtocolMonitor;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All processes of a formatted cluster, with their network, their bank and the monitor that checks them. */
 public final class SimulatedCluster {
@@ -131,6 +134,16 @@ public final class SimulatedCluster {
         return newest == null
                 ? getNodes(shard).getFirst()
                 : getMachine(newest.getValue().getStart().getPrimary());
+    }
+
+    /** Returns whether the gateway of {@code batch} has crashed or lost data since the named incarnation began to pull. */
+    public boolean hasGatewayCrashed(@Nullable CommittedRecord batch) {
+        if (batch == null) {
+            return false;
+        }
+        OutboxBatch content = batch.content().getBatch();
+        return getMachine(content.getGateway()).getLastUncleanStopNanos()
+                >= monitor.getFirstPullNanos(content.getPull().getGatewayIncarnation());
     }
 
     /** Returns a predicate for the packets from any of {@code sources} to any of {@code destinations}. */

@@ -33,6 +33,7 @@ public final class RandomFaults {
 
     private static final long MAX_VISIBILITY_DELAY_MS = 1_500;
     private static final long MAX_UNBOUNDED_HOLD_MS = 20_000;
+    private static final long MAX_REPLAY_DELAY_MS = 2_000;
     public static final long PROVIDER_BOUND_MS = 4_600;
 
     /** Messages that mark a step of a recovery, a reload or a send. */
@@ -63,6 +64,7 @@ public final class RandomFaults {
     private final List<MachineFaults.Kind> machineKinds;
     private final List<Runnable> faults = new ArrayList<>();
     private final Set<Enum<?>> armedTriggers = new HashSet<>();
+    private final PacketSample packetSample;
     private final long maxIntervalMs;
     private final boolean sparesGateways;
     private Cancellable nextFault = () -> {};
@@ -77,7 +79,9 @@ public final class RandomFaults {
         budget = new DataLossBudget(cluster);
         machineFaults = new MachineFaults(cluster, clock, random, budget);
         machineKinds = drawSubset(List.of(MachineFaults.Kind.values()));
-        maxIntervalMs = random.drawLogUniform(600, 5_000);
+        packetSample = new PacketSample(random.split());
+        cluster.getNetwork().addSendObserver(packetSample::offer);
+        maxIntervalMs = random.drawLogUniform(300, 4_000);
         sparesGateways = random.drawChance(0.3);
         faults.addAll(List.of(this::injectIntoPrimary, this::injectIntoAnyMachine, this::stallReplication));
         faults.addAll(drawSubset(List.of(
@@ -93,6 +97,8 @@ public final class RandomFaults {
                 this::cutAllPower,
                 this::addNetworkNoise,
                 this::dropMessageKind,
+                this::blockLinks,
+                this::replayPackets,
                 this::disturbBank,
                 this::disconnectBank,
                 this::switchOver,
@@ -256,6 +262,34 @@ public final class RandomFaults {
         if (kind != MessageCase.MESSAGE_NOT_SET) {
             clock.blockPackets("message-kind-blocked", kind, packet -> packet.hasKind(kind));
         }
+    }
+
+    /** Blocks a few directed links between a shard's nodes and the witnesses, which splits their logs and promises. */
+    private void blockLinks() {
+        List<Machine> nodes = cluster.getNodes(drawShard());
+        for (Machine witness : cluster.getMachines(ProcessKind.WITNESS)) {
+            List<Machine> side =
+                    nodes.stream().filter(_ -> random.nextBoolean()).toList();
+            if (random.nextBoolean()) {
+                partition(
+                        witness.getName() + " | "
+                                + side.stream().map(Machine::getName).toList(),
+                        List.of(witness),
+                        side);
+            }
+        }
+    }
+
+    /** Delivers a sample of old packets again, which may reach later epochs and later incarnations. */
+    private void replayPackets() {
+        world.trace().recordEvent("fault.old-packets");
+        packetSample
+                .getPackets()
+                .forEach(packet -> world.scheduler().schedule(random.nextLong(MAX_REPLAY_DELAY_MS), () -> {
+                    if (active) {
+                        cluster.getNetwork().route(packet);
+                    }
+                }));
     }
 
     private void disturbBank() {
