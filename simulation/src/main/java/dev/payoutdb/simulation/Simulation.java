@@ -170,6 +170,7 @@ public final class Simulation {
         PacketFilter stall = prepareGap();
         List<Machine> east = cluster.getMachines(Site.EAST);
         boolean keepsDisks = random.nextBoolean();
+        faults.getBudget().recordLoss(east);
         east.forEach(keepsDisks ? Machine::cutPower : Machine::destroy);
         stall.remove();
         cluster.runFor(random.nextLong(3_000));

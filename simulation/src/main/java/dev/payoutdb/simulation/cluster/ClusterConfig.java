@@ -85,6 +85,11 @@ public final class ClusterConfig {
         return this;
     }
 
+    public ClusterConfig setDeclineProbability(double declineProbability) {
+        this.declineProbability = declineProbability;
+        return this;
+    }
+
     long getMaxBlockingNanos() {
         return maxBlockingMs * Scheduler.NANOS_PER_MS;
     }

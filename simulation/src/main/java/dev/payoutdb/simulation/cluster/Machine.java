@@ -46,7 +46,7 @@ public final class Machine {
     private SimulatedKeyValueStore store;
     private SimulatedEventLoop loop;
     private int diskGeneration;
-    private boolean corrupted;
+
     private boolean stopping;
     private Cancellable supervisorRestart = () -> {};
     private long lastUncleanStopNanos = -1;
@@ -181,7 +181,6 @@ public final class Machine {
         world.trace().recordEvent("fault.corruption", spec.name());
         loseData();
         disk.corruptRandomFile();
-        corrupted = true;
     }
 
     private void replaceDisk(DiskImage image) {
@@ -256,9 +255,9 @@ public final class Machine {
         } else if (storageFaults.consumeTriggered()) {
             world.trace().countPath("fault.storage-error");
             terminate();
-        } else if (corrupted && failure instanceof CorruptLogException) {
+        } else if (disk.isCorrupted() && failure instanceof CorruptLogException) {
             world.trace().countPath("fault.corruption-detected");
-            corrupted = false;
+
             destroy();
         } else {
             throw new Violation("process-exception", spec.name() + " threw " + failure, failure);

@@ -48,8 +48,13 @@ public final class DataLossBudget {
         if (affected.stream().anyMatch(first -> affected.stream().anyMatch(second -> areInConflict(first, second)))) {
             return false;
         }
-        machines.forEach(machine -> recoveries.put(machine.getName(), new Recovery()));
+        recordLoss(machines);
         return true;
+    }
+
+    /** Counts {@code machines} as having lost their data, whether or not the design tolerates that. */
+    public void recordLoss(List<Machine> machines) {
+        machines.forEach(machine -> recoveries.put(machine.getName(), new Recovery()));
     }
 
     private static boolean areInConflict(ProcessSpec first, ProcessSpec second) {

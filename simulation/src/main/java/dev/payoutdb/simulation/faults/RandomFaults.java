@@ -119,6 +119,10 @@ public final class RandomFaults {
         }
     }
 
+    public DataLossBudget getBudget() {
+        return budget;
+    }
+
     public void start() {
         active = true;
         nextFault = world.scheduler().schedule(random.nextLong(maxIntervalMs), () -> {

@@ -16,6 +16,7 @@ import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.transport.MessagePolicy;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Violation;
 import dev.payoutdb.simulation.runtime.World;
@@ -80,6 +81,12 @@ public final class ProtocolMonitor {
         Envelope envelope = packet.envelope();
         int shard = envelope.getShard();
         String source = packet.source();
+        if (!MessagePolicy.isAuthorized(
+                topology, topology.getProcess(source), topology.getProcess(packet.destination()), envelope)) {
+            throw new Violation(
+                    "unauthorized-message",
+                    "%s sends a %s to %s".formatted(source, packet.getKind(), packet.destination()));
+        }
         switch (packet.getKind()) {
             case WITNESS_APPEND_REPLY -> {
                 WitnessAppendReply reply = envelope.getWitnessAppendReply();

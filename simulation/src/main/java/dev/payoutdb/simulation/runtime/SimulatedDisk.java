@@ -28,6 +28,8 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedDirectoryChanges = new ArrayList<>();
 
+    private boolean corrupted;
+
     public SimulatedDisk(SeededRandom random, StorageFaults faults) {
         this.random = random;
         this.faults = faults;
@@ -92,7 +94,12 @@ public final class SimulatedDisk implements Disk {
                 .toList();
         if (!files.isEmpty()) {
             random.drawElement(files).flipBit(random);
+            corrupted = true;
         }
+    }
+
+    public boolean isCorrupted() {
+        return corrupted;
     }
 
     /** Returns what a snapshot of the volume would hold now. */
@@ -100,6 +107,7 @@ public final class SimulatedDisk implements Disk {
         SimulatedDisk copy = new SimulatedDisk(random, faults);
         durableFiles.forEach((name, file) -> copy.durableFiles.put(name, file.copyDurable()));
         copy.visibleFiles.putAll(copy.durableFiles);
+        copy.corrupted = corrupted;
         return copy;
     }
 

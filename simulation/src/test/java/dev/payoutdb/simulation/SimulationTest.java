@@ -1,0 +1,85 @@
+package dev.payoutdb.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.simulation.runtime.Trace;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int SEED_COUNT =
+            Integer.getInteger("simulation.seeds", Boolean.parseBoolean(System.getenv("CI")) ? 5_000 : 300);
+    private static final int MAX_FAILURES = 5;
+
+    /** A change of the harness or the protocol that makes one of these unreachable has weakened the simulation. */
+    private static final List<String> REQUIRED_PATHS = List.of(
+            "bank.held-request",
+            "bank.lost-reply",
+            "bank.lost-request",
+            "bank.throttled",
+            "client.read.staleness_budget_exceeded",
+            "client.write.idempotency_conflict",
+            "client.write.token_lost",
+            "fault.corruption-detected",
+            "fault.empty-disk",
+            "fault.old-disk",
+            "fault.power-cut-inside-task",
+            "fault.storage-error",
+            "fetch.diverged",
+            "forced.records-discarded",
+            "gateway.report.not-attested",
+            "ledger.completed-by-later-epoch",
+            "node.tail-truncated",
+            "node.trimmed",
+            "outcome.abandoned",
+            "outcome.overdue",
+            "outcome.proven-unsent",
+            "payout.replacement",
+            "promotion.automatic-failover",
+            "promotion.operator-failover",
+            "promotion.restart",
+            "promotion.switchover",
+            "recovered-body.client",
+            "recovered-body.gateway",
+            "recovered-body.node",
+            "recovered-body.witness",
+            "snapshot.last-page",
+            "witness.log-reset",
+            "witness.tail-truncated",
+            "witness.trimmed",
+            "write-reply.outcome-unknown");
+
+    @Test
+    void keepsEveryPromiseUnderRandomFaults() {
+        SeedRunner runner = new SeedRunner(_ -> {});
+        runner.runSeeds(0, SEED_COUNT, 1, Runtime.getRuntime().availableProcessors(), MAX_FAILURES);
+        assertThat(runner.getFailures())
+                .map(failure -> "tools/simulate --replay %d: %s"
+                        .formatted(failure.seed(), failure.violation().getMessage()))
+                .isEmpty();
+        assertThat(runner.getPathSeedCounts().keySet()).containsAll(REQUIRED_PATHS);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 7, 8, 9})
+    void replaysEveryMessageOfASeed(long seed) {
+        assertThat(hashTrace(seed)).isEqualTo(hashTrace(seed)).isNotEqualTo(hashTrace(seed + 10));
+    }
+
+    @Test
+    void runsTheSameWithAndWithoutATrace() {
+        for (long seed = 20; seed < 30; seed++) {
+            assertThat(Simulation.runSeed(seed, Trace.Level.EVENTS, _ -> {})).isEqualTo(Simulation.runSeed(seed));
+        }
+    }
+
+    private static String hashTrace(long seed) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        Simulation.runSeed(seed, Trace.Level.MESSAGES, line -> hasher.putUnencodedChars(line));
+        return hasher.hash().toString();
+    }
+}

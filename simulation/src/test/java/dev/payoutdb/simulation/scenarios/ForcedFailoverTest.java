@@ -1,0 +1,170 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.history.LedgerModel;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Session;
+import java.util.List;
+
+/** With all witnesses in east, losing east needs a forced failover, whose unknown range may hold anything. */
+class ForcedFailoverTest extends Scenario {
+    @SeededTest
+    void keepsAnExactLedgerWhenOnlyThePrimaryIsLost(long seed) {
+        startWithOneRegion(seed, 1);
+        stallReplication();
+        List<String> keys = writePayouts(3);
+        awaitPromotionAfter(firstPrimary::destroy);
+        assertThat(getNewestLedger().isForced()).isFalse();
+        assertThat(getNewestLedger().getKeys()).containsExactlyElementsOf(keys);
+    }
+
+    @SeededTest
+    void doesNotResendAPayoutWhoseBatchLiesInTheUnknownRange(long seed) {
+        startWithOneRegion(seed, 1);
+        String key = writeReplicatedUnsentPayout();
+        awaitReceipts(List.of(key));
+        loseEast();
+        assertNoPromotion();
+        forceFailover();
+        confirmAndSignOff();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void keepsTheOutboxPausedWhileTheBankMayHoldARequestFromTheUnknownRange(long seed) {
+        startWithOneRegion(seed, 1);
+        bank.setFaults(BankFaults.createHeldRequests(28_000));
+        String key = writeReplicatedUnsentPayout();
+        runUntil("the bank holds the request", () -> countPath("bank.held-request") > 0);
+        bank.clearFaults();
+        loseEast();
+        forceFailover();
+        cluster.runFor(3_000);
+        operator.signOff(0, getModel().getEpoch());
+        cluster.runFor(3_000);
+        assertThat(bank.findReceipt(key)).isNull();
+        assertThat(getModel().areLedgersSignedOff()).isFalse();
+        confirmAndSignOff();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void rebuildsALostClaimBeforeAnotherShardCanTakeItsKey(long seed) {
+        startWithOneRegion(seed, 3);
+        setBankConnected(false);
+        network.dropPackets(
+                packet -> packet.isReplication() && packet.envelope().getShard() == 0);
+        PayoutRequest request = clients.createRequest(1, 0);
+        write(createSession(), request);
+        cluster.runFor(1_000);
+        loseEast();
+        forceFailover();
+        PayoutRequest onOtherShard = request.toBuilder()
+                .setAccountId(clients.createRequest(2, 0).getAccountId())
+                .build();
+        assertRefused(tryWrite(createSession(), onOtherShard));
+        setBankConnected(true);
+        confirmAndSignOff();
+        assertError(tryWrite(createSession(), onOtherShard), ErrorCode.IDEMPOTENCY_CONFLICT);
+    }
+
+    @SeededTest
+    void reportsExactlyTheTokensAfterTheForkAsLost(long seed) {
+        startWithOneRegion(seed, 1);
+        String key = writePayout();
+        cluster.runFor(1_000);
+        stallReplication();
+        writePayouts(2);
+        loseEast();
+        forceFailover();
+        long forkPosition = getNewestLedger().getEndPosition();
+        confirmAndSignOff();
+        Session newSession = createSession();
+        writePayouts(3);
+        write(newSession, createRequest());
+        assertThat(tryRead(createSessionAt(forkPosition), key, NO_BUDGET)).isInstanceOf(Result.Success.class);
+        Session lostSession = createSessionAt(forkPosition + 1);
+        assertError(tryRead(lostSession, key, NO_BUDGET), ErrorCode.TOKEN_LOST);
+        assertError(tryWrite(lostSession, createRequest()), ErrorCode.TOKEN_LOST);
+        assertError(tryRead(lostSession, key, NO_BUDGET), ErrorCode.TOKEN_LOST);
+        lostSession.setToken(lostSession.getToken().merge(newSession.getToken()));
+        assertError(tryRead(lostSession, key, NO_BUDGET), ErrorCode.TOKEN_LOST);
+        assertError(tryWrite(lostSession, createRequest()), ErrorCode.TOKEN_LOST);
+    }
+
+    @SeededTest
+    void doesNotRestoreAbandonedRecordsFromANodeThatWasAheadOfTheFork(long seed) {
+        startWithOneRegion(seed, 1);
+        setBankConnected(false);
+        network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+        String key = writePayout();
+        cluster.runFor(1_000);
+        Machine.DiskImage aheadDisk = eastReplica.copyDisk();
+        loseEast();
+        forceFailover();
+        setBankConnected(true);
+        confirmAndSignOff();
+        eastReplica.restoreDisk(aheadDisk);
+        cluster.healAll();
+        cluster.runFor(OBSERVATION_MS);
+        awaitPromotionAfter(() -> operator.switchOver(0, eastReplica.getName()));
+        awaitSignOff();
+        cluster.runFor(1_000);
+        assertThat(countPath("fetch.diverged")).isPositive();
+        assertError(tryRead(createSession(), key, ZERO_BUDGET), ErrorCode.NOT_FOUND);
+    }
+
+    private void startWithOneRegion(long seed, int shardCount) {
+        start(seed, new ClusterConfig().setOneRegionWitnesses().setShardCount(shardCount));
+    }
+
+    /** Lets west receive a payout, and then stalls replication before the payout is batched. */
+    private String writeReplicatedUnsentPayout() {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        cluster.runFor(1_000);
+        stallReplication();
+        setBankConnected(true);
+        return key;
+    }
+
+    private void loseEast() {
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        network.removeAllFilters();
+    }
+
+    private void forceFailover() {
+        for (int shard : cluster.getShards()) {
+            operator.forceFailover(cluster.getNodes(shard).get(1), ClusterConfig.SPARE_WITNESS_GROUP);
+            runUntil("the forced epoch starts", () -> cluster.getModel(shard).getEpoch() > 1);
+        }
+    }
+
+    private void confirmAndSignOff() {
+        runUntil("the bank holds no request", bank::isSettled);
+        for (int shard : cluster.getShards()) {
+            LedgerModel ledger =
+                    cluster.getModel(shard).getLedgers().lastEntry().getValue();
+            operator.confirmFence(shard, ledger.getEpoch());
+            runUntil("nothing blocks the sign-off", ledger::isReadyForSignOff);
+            operator.signOff(shard, ledger.getEpoch());
+            runUntil("the ledger is signed off", ledger::isSignedOff);
+        }
+    }
+
+    private Session createSessionAt(long firstEpochPosition) {
+        Session session = createSession();
+        session.setToken(session.getToken().advance(0, 1, firstEpochPosition));
+        return session;
+    }
+}

@@ -1,0 +1,228 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A seal finds every committed record, whatever one witness has forgotten. */
+class WitnessQuorumTest extends Scenario {
+    @SeededTest
+    void acknowledgesNothingThatOnlyOneWitnessHas(long seed) {
+        start(seed);
+        network.dropPackets(matchNewAppends(LogRecord.KindCase.PAYOUT)
+                .and(matchTo(getWitness(Site.EAST), MessageCase.WITNESS_APPEND).negate()));
+        assertRefused(tryWrite(createSession(), createRequest()));
+    }
+
+    @SeededTest
+    void acknowledgesNothingUntilASecondMachineHasTheBody(long seed) {
+        start(seed);
+        setBankConnected(false);
+        stallReplication();
+        getWitness(Site.EAST).crash();
+        String key = writePayout();
+        awaitPromotionAfter(firstPrimary::destroy);
+        assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.RECOVERED);
+    }
+
+    @SeededTest
+    void readmitsAWitnessOnlyAfterRefillingItToTheLogEnd(long seed) {
+        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        stallReplication();
+        Machine central = getWitness(Site.CENTRAL);
+        Predicate<Packet> payoutAppends = matchNewAppends(LogRecord.KindCase.PAYOUT);
+        network.dropPackets(payoutAppends.and(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND)));
+        long payoutPosition = cluster.getMonitor().getHistory(0).getCommittedPosition() + 2;
+        PacketFilter acknowledgements = network.holdPackets(matchFrom(central, MessageCase.WITNESS_APPEND_REPLY)
+                .and(packet -> packet.envelope().getWitnessAppendReply().getMatchedPosition() >= payoutPosition));
+        PayoutRequest request = createRequest();
+        List<Result<WrittenPayout>> results = sendWrite(createSession(), request);
+        awaitMatch(acknowledgements);
+        central.destroy();
+        network.dropPackets(payoutAppends.and(matchTo(central, MessageCase.WITNESS_APPEND)));
+        central.start();
+        cluster.runFor(1_000);
+        acknowledgements.remove();
+        runUntil("the old incarnation's acknowledgement commits the payout", () -> !results.isEmpty());
+        assertSealWaitsForEast(request.getIdempotencyKey());
+    }
+
+    @SeededTest
+    void ignoresAReadmissionThatWasMeantForAnEarlierIncarnation(long seed) {
+        start(seed);
+        stallReplication();
+        Machine central = getWitness(Site.CENTRAL);
+        Predicate<Packet> appendsToCentral = matchTo(central, MessageCase.WITNESS_APPEND);
+        List<Packet> readmissions = recordPackets(appendsToCentral.and(
+                packet -> packet.envelope().getWitnessAppend().getReadmitPosition() > 0));
+        restart(central);
+        cluster.runFor(2_000);
+        Packet readmission = readmissions.getLast();
+        Machine.DiskImage oldDisk = central.copyDisk();
+        network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND)
+                .and(matchNewAppends(LogRecord.KindCase.CLAIM)));
+        String key = writePayout();
+        central.restoreDisk(oldDisk);
+        network.dropPackets(appendsToCentral.and(packet -> !packet.equals(readmission)));
+        central.start();
+        cluster.runFor(500);
+        network.route(readmission);
+        cluster.runFor(100);
+        assertSealWaitsForEast(key);
+    }
+
+    @SeededTest
+    void doesNotCountTheDenialOfAWipedWitness(long seed) {
+        start(seed);
+        stallReplication();
+        network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
+        String key = writePayout();
+        firstPrimary.destroy();
+        getWitness(Site.CENTRAL).destroy();
+        getWitness(Site.CENTRAL).start();
+        cluster.runFor(500);
+        assertSealWaitsForEast(key);
+    }
+
+    @SeededTest
+    void refusesToSealWhenTwoWitnessesAreEmpty(long seed) {
+        start(seed);
+        stallReplication();
+        network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
+        String key = writePayout();
+        firstPrimary.destroy();
+        Map<Machine, Machine.DiskImage> disks = new LinkedHashMap<>();
+        for (Machine witness : List.of(getWitness(Site.EAST), getWitness(Site.CENTRAL))) {
+            disks.put(witness, witness.copyDisk());
+            witness.destroy();
+        }
+        cluster.healAll();
+        cluster.runFor(TIMEOUT_MS);
+        operator.failOver(standby);
+        assertNoPromotion();
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        disks.forEach(Machine::restoreDisk);
+        cluster.healAll();
+        readPayout(key);
+    }
+
+    @SeededTest
+    void selectsTheNewestEpochOverTheLongestLog(long seed) {
+        start(seed);
+        stallReplication();
+        Machine east = getWitness(Site.EAST);
+        PacketFilter remoteAppends = network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)
+                .and(matchTo(east, MessageCase.WITNESS_APPEND).negate()));
+        clients.createSession(Site.EAST)
+                .writePayouts(Stream.generate(this::createRequest).limit(50).toList(), _ -> {});
+        cluster.runFor(100);
+        getMachine("router-east").crash();
+        PacketFilter eastIsolation = isolate(east);
+        awaitPromotionAfter(firstPrimary::crash);
+        remoteAppends.remove();
+        String key = writePayout();
+        standby.crash();
+        isolate(getWitness(Site.WEST));
+        awaitPromotionAfter(eastIsolation::remove);
+        assertThat(getNewestLedger().getKeys()).containsExactly(key);
+    }
+
+    @SeededTest
+    void readmitsAWitnessThatRestartsWhileARegionIsLost(long seed) {
+        start(seed);
+        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::destroy));
+        awaitSignOff();
+        long epoch = getModel().getEpoch();
+        getWitness(Site.CENTRAL).crash();
+        cluster.runFor(OBSERVATION_MS);
+        getWitness(Site.CENTRAL).start();
+        awaitReceipts(List.of(writePayout()));
+        assertThat(getModel().getEpoch()).isEqualTo(epoch);
+    }
+
+    @SeededTest
+    void copiesTheGapFromWitnessesThatHaveTrimmedDifferentAmounts(long seed) {
+        start(seed, createEagerTrimming());
+        promoteReloadedReplicaWhileWestLags();
+        Machine west = getWitness(Site.WEST);
+        west.destroy();
+        west.start();
+        cluster.runFor(2_000);
+        String key = writePayout();
+        cluster.runFor(1_000);
+        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::destroy));
+        readPayout(key);
+    }
+
+    @SeededTest
+    void keepsOneCopyInARegionWhileItsNodesLoadSnapshots(long seed) {
+        start(seed, createEagerTrimming());
+        PacketFilter stall = promoteReloadedReplicaWhileWestLags();
+        String key = writePayout();
+        PacketFilter snapshots = network.dropPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_PAGE));
+        stall.remove();
+        awaitMatch(snapshots);
+        cluster.runFor(3_000);
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        awaitPromotionAfter(snapshots::remove);
+        readPayout(key);
+    }
+
+    @SeededTest
+    void completesAFailoverOnFullWitnesses(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 20_000));
+        PacketFilter stall = stallReplication();
+        int writeCount = 0;
+        while (tryWrite(createSession(), createRequest()) instanceof Result.Success) {
+            assertThat(++writeCount).as("writes before the witnesses are full").isLessThan(200);
+        }
+        awaitPromotionAfter(firstPrimary::destroy);
+        awaitSignOff();
+        stall.remove();
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    /** Leaves a primary whose log begins after the end of both nodes in west. Returns the stall of west. */
+    private PacketFilter promoteReloadedReplicaWhileWestLags() {
+        writePayouts(3);
+        cluster.runFor(2_000);
+        PacketFilter stall = network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+        writePayouts(3);
+        eastReplica.destroy();
+        eastReplica.start();
+        cluster.runFor(3_000);
+        awaitPromotionAfter(() -> operator.switchOver(0, eastReplica.getName()));
+        cluster.runFor(3_000);
+        return stall;
+    }
+
+    /** Only the east witness has {@code key}. Without it no promotion may happen, and with it the payout is found. */
+    private void assertSealWaitsForEast(String key) {
+        firstPrimary.destroy();
+        PacketFilter eastIsolation = isolate(getWitness(Site.EAST));
+        cluster.runFor(TIMEOUT_MS);
+        operator.failOver(standby);
+        assertNoPromotion();
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        eastIsolation.remove();
+        cluster.healAll();
+        readPayout(key);
+    }
+}
