@@ -69,6 +69,11 @@ public final class CommitLog implements StateListener {
                 || positionWaiters.size() + roundWaiters.size() >= limit;
     }
 
+    /** Returns whether clients may add records. On full witnesses, only recovery and the outbox may. */
+    public boolean acceptsWrites() {
+        return !isOverloaded() && !quorum.isFull();
+    }
+
     /** Appends a record that has no body, and returns its position. */
     public long append(LogRecord.Builder record) {
         LogRecord built = record.build();

@@ -63,6 +63,10 @@ public final class WitnessLink {
         return fenced;
     }
 
+    boolean isFull() {
+        return usedCapacityPercent >= 100;
+    }
+
     long getMatchedPosition() {
         return matchedPosition;
     }

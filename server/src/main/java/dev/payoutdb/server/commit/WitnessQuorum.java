@@ -101,6 +101,15 @@ public final class WitnessQuorum {
         return links.stream().filter(WitnessLink::isFenced).count();
     }
 
+    /** Returns whether a commit needs a witness that is full. */
+    boolean isFull() {
+        return links.stream().anyMatch(WitnessLink::isFull)
+                && links.stream()
+                                .filter(link -> link.isReachable() && !link.isFenced() && !link.isFull())
+                                .count()
+                        < 2;
+    }
+
     /** Returns the round that the next {@link #replicate} begins. */
     long getNextRound() {
         return round + 1;
@@ -143,6 +152,7 @@ public final class WitnessQuorum {
                 .setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
                 .setRound(round)
+                .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
                 .setTrimPosition(retention.getTrimPosition(link.getName()));
         boolean withBodies =

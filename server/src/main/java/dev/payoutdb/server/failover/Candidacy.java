@@ -175,7 +175,11 @@ public final class Candidacy {
         if (status.getForcedEpoch() > forcedEpoch) {
             fail("witness=%s knows forced_epoch=%d".formatted(witness, status.getForcedEpoch()));
         } else if (!evidenceSelected && !isForced() && SealQuorum.isSufficient(sealed.values(), forcedEpoch)) {
-            copyGap(SealQuorum.selectEvidence(sealed.values(), forcedEpoch), getWitnessSources());
+            LogSummary selected = SealQuorum.selectEvidence(sealed.values(), forcedEpoch);
+            // The third witness may have trimmed less than the first two.
+            if (sealed.size() == SealQuorum.WITNESS_COUNT || LogSummaries.contains(selected, context.getCommitted())) {
+                copyGap(selected, getWitnessSources());
+            }
         }
     }
 

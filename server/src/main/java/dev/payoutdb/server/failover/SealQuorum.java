@@ -4,11 +4,13 @@ import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.shard.LogSummaries;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** Decides whether the answers of some witnesses are sure to include every committed record. */
 final class SealQuorum {
-    private static final int WITNESS_COUNT = 3;
+    static final int WITNESS_COUNT = 3;
 
     private SealQuorum() {}
 
@@ -33,12 +35,19 @@ final class SealQuorum {
         return status.getForcedEpoch() >= forcedEpoch;
     }
 
-    /** Returns the evidence with the highest (epoch, position) among {@code statuses}, which must be sufficient. */
+    /**
+     * Returns the evidence with the highest (epoch, position) among {@code statuses}, which must be sufficient. It reaches as far back as any of their logs, because witnesses trim at different positions.
+     */
     static LogSummary selectEvidence(Collection<WitnessStatus> statuses, long forcedEpoch) {
-        return statuses.stream()
+        List<LogSummary> logs = statuses.stream()
                 .filter(status -> isCurrent(status, forcedEpoch))
                 .map(WitnessStatus::getLog)
-                .max(LogSummaries.BY_END)
-                .orElseThrow();
+                .sorted(Comparator.comparingLong(log -> -log.getBase().getPosition()))
+                .toList();
+        LogSummary selected = Collections.max(logs, LogSummaries.BY_END);
+        for (LogSummary log : logs) {
+            selected = LogSummaries.extendBackward(selected, log);
+        }
+        return selected;
     }
 }

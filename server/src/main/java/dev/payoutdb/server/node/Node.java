@@ -85,7 +85,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         roleScope = context.createScope();
         logServer = new LogServer(
                 context,
-                peer -> primary == null || (primary.isActive() && primary.mayDiscardLog(peer)),
+                peer -> primary == null || primary.mayReload(peer),
                 () -> primary == null ? 0 : primary.getNodeTrimPosition());
         snapshotServer = new SnapshotServer(context, store);
         reads = new ReadService(environment, shard, context.getState(), this);

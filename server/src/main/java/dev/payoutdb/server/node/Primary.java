@@ -234,6 +234,11 @@ final class Primary implements WitnessRetention {
                 : context.getMonotonicMs() - leadership.sealedAtMs() > context.getSetting(Setting.SEND_DEADLINE_MS);
     }
 
+    /** Returns whether {@code follower} may replace its log and state with a snapshot. */
+    boolean mayReload(String follower) {
+        return active && mayDiscardLog(follower) && followers.mayReload(follower);
+    }
+
     PrimaryStatus getStatus() {
         StateHeaderOrBuilder header = state.getHeader();
         String standby = followers.getStandby();

@@ -11,6 +11,7 @@ import dev.payoutdb.server.state.ShardState;
 import dev.payoutdb.server.writes.PayoutAppender;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class BodyRecovery {
     private static final long EARLY_CHECK_INTERVAL_MS = 10;
     private static final long CHECK_INTERVAL_MS = 100;
     private static final long RETRY_DELAY_MS = 2_000;
+    private static final int MAX_CONSECUTIVE_FAILURES = 2;
 
     private record Search(String source, long ledgerEpoch) {}
 
@@ -46,6 +48,7 @@ public final class BodyRecovery {
 
     private Runnable onIdle = () -> {};
     private boolean searching;
+    private int consecutiveFailureCount;
 
     /** Creates the recovery. {@code reachableSources} lists the likeliest source first. */
     public BodyRecovery(
@@ -74,7 +77,7 @@ public final class BodyRecovery {
         }
     }
 
-    /** Starts searching, and runs {@code onIdle} whenever no reachable source is left to read. */
+    /** Starts searching, and runs {@code onIdle} whenever no reachable source is left to read, or they keep failing. */
     void start(Runnable onIdle) {
         this.onIdle = onIdle;
         state.getLedgers().getAll().stream().filter(ledger -> !ledger.isEmpty()).forEach(retainingLedgers::add);
@@ -109,20 +112,33 @@ public final class BodyRecovery {
     }
 
     private void searchNext() {
-        if (searching) {
-            return;
+        if (!searching && !retainingLedgers.isEmpty()) {
+            // Sources that have never failed come first, and then the one whose failure is oldest.
+            List<String> sources = reachableSources.get().stream()
+                    .filter(source -> context.getMonotonicMs() - getFailedAtMs(source) >= RETRY_DELAY_MS)
+                    .sorted(Comparator.comparingLong(this::getFailedAtMs))
+                    .toList();
+            searchFirstNeeded(sources);
         }
-        for (String source : retainingLedgers.isEmpty() ? List.<String>of() : reachableSources.get()) {
-            boolean failedRecently =
-                    context.getMonotonicMs() - failedAtMs.getOrDefault(source, ShardContext.NEVER_MS) < RETRY_DELAY_MS;
+        // Sources that keep failing must not keep the ledger from being reconciled.
+        if (!searching || consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES) {
+            onIdle.run();
+        }
+    }
+
+    private void searchFirstNeeded(List<String> sources) {
+        for (String source : sources) {
             for (Ledger ledger : retainingLedgers) {
-                if (!failedRecently && needsSearch(source, ledger)) {
+                if (needsSearch(source, ledger)) {
                     search(source, ledger.getEpoch(), ledger.getBodySearchPosition(), ledger.getEndPosition());
                     return;
                 }
             }
         }
-        onIdle.run();
+    }
+
+    private long getFailedAtMs(String source) {
+        return failedAtMs.getOrDefault(source, ShardContext.NEVER_MS);
     }
 
     private void search(String source, long ledgerEpoch, long afterPosition, long endPosition) {
@@ -139,6 +155,7 @@ public final class BodyRecovery {
 
     private void finishSearch(Search search, long afterPosition, boolean isComplete) {
         searching = false;
+        consecutiveFailureCount = isComplete ? 0 : consecutiveFailureCount + 1;
         if (isComplete) {
             // An early search misses the original bodies of entries that an earlier failover had lost too.
             if (afterPosition

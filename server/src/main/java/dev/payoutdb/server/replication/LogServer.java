@@ -42,7 +42,7 @@ public final class LogServer implements StateListener {
     /**
      * Creates the server.
      *
-     * @param mayReload whether a follower may discard its data, because no ledger still needs a body from it
+     * @param mayReload whether a follower may discard its data, because neither a ledger nor its region still needs it
      */
     public LogServer(ShardContext context, Predicate<String> mayReload, LongSupplier trimPosition) {
         this.context = context;

@@ -130,7 +130,7 @@ final class WriteChannel {
         if (stage == WriteStage.PAYOUT) {
             batch.writes.forEach(write -> write.sendCount++);
         }
-        Envelope.Builder request = stage.createRequest(batch.writes);
+        Envelope.Builder request = stage.createRequest(batch.writes, batch.epoch);
         environment
                 .network()
                 .send(

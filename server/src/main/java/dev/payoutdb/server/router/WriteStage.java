@@ -20,7 +20,7 @@ enum WriteStage {
         return this == CLAIM || write.claimEpoch != 0;
     }
 
-    Envelope.Builder createRequest(List<PendingWrite> writes) {
+    Envelope.Builder createRequest(List<PendingWrite> writes, long epoch) {
         return switch (this) {
             case CLAIM -> {
                 ClaimRequest.Builder request = ClaimRequest.newBuilder();
@@ -32,7 +32,7 @@ enum WriteStage {
                 yield Envelope.newBuilder().setClaimRequest(request);
             }
             case PAYOUT -> {
-                WriteRequest.Builder request = WriteRequest.newBuilder();
+                WriteRequest.Builder request = WriteRequest.newBuilder().setEpoch(epoch);
                 for (PendingWrite write : writes) {
                     PayoutWrite.Builder payout =
                             PayoutWrite.newBuilder().setBody(write.body).setClaimEpoch(write.claimEpoch);

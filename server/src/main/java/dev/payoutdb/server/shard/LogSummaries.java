@@ -44,6 +44,23 @@ public final class LogSummaries {
                 && getEpochAt(log, point.getPosition()) == point.getEpoch();
     }
 
+    /** Returns {@code log} preceded by the older records of {@code other}, if that log continues into it. */
+    public static LogSummary extendBackward(LogSummary log, LogSummary other) {
+        LogPoint base = log.getBase();
+        if (!contains(other, base)) {
+            return log;
+        }
+        LogSummary.Builder extended = log.toBuilder().setBase(other.getBase()).clearEpochStarts();
+        other.getEpochStartsList().stream()
+                .filter(start -> start.getPosition() <= base.getPosition())
+                .forEach(extended::addEpochStarts);
+        log.getEpochStartsList().stream()
+                .filter(start ->
+                        start.getEpoch() > base.getEpoch() || other.getBase().equals(base))
+                .forEach(extended::addEpochStarts);
+        return extended.build();
+    }
+
     private static LogPoint getRunStart(LogSummary log, long position) {
         for (LogPoint epochStart : log.getEpochStartsList().reversed()) {
             if (epochStart.getPosition() <= position) {

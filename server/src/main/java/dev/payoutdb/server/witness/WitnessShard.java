@@ -162,9 +162,8 @@ final class WitnessShard {
         if (trimPosition > log.getBase().getPosition()) {
             log.trimThrough(trimPosition);
         }
-        // A recovery may overfill the witness, because only an active primary can have it trimmed.
-        boolean isRecovering = log.getEnd().getEpoch() < append.getGrant().getEpoch();
-        if (append.getChunksCount() > 0 && reply.getUsedCapacityPercent() >= 100 && !isRecovering) {
+
+        if (append.getChunksCount() > 0 && reply.getUsedCapacityPercent() >= 100 && !append.getMayOverfill()) {
             reply.setLog(log.getSummary());
             return Result.FULL;
         }

@@ -28,14 +28,18 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a router's claim and write requests on the primary. Every answer waits for the commit that it reports. */
 public final class WriteHandler {
     private static final String CLIENT_SOURCE = "client";
+    private static final int MAX_REJECTIONS = 10_000;
 
     private record OpenRequest(String router, Envelope request) {}
+
+    private record WriteId(long requestId, String key, LogPoint token, String replaces) {}
 
     private final ShardContext context;
     private final CommitLog commitLog;
@@ -43,6 +47,7 @@ public final class WriteHandler {
     private final ShardState state;
     private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
     private final Map<Integer, Long> appendedClaimFences = new HashMap<>();
+    private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
     private long requestCount;
 
     public WriteHandler(ShardContext context, Scope scope, CommitLog commitLog, PayoutAppender appender) {
@@ -66,7 +71,7 @@ public final class WriteHandler {
     }
 
     public void receiveClaims(String router, Envelope request) {
-        if (commitLog.isOverloaded() || !state.areClaimsComplete()) {
+        if (!commitLog.acceptsWrites() || !state.areClaimsComplete()) {
             refuse(context, router, request, WriteStatus.OVERLOADED);
             return;
         }
@@ -89,13 +94,17 @@ public final class WriteHandler {
     }
 
     public void receiveWrites(String router, Envelope request) {
-        if (commitLog.isOverloaded()) {
+        if (request.getWriteRequest().getEpoch() != commitLog.getEpoch()) {
+            refuse(context, router, request, WriteStatus.NOT_PRIMARY);
+            return;
+        }
+        if (!commitLog.acceptsWrites()) {
             refuse(context, router, request, WriteStatus.OVERLOADED);
             return;
         }
         long endPositionBefore = commitLog.getEndPosition();
         List<Supplier<WriteResult>> results = request.getWriteRequest().getWritesList().stream()
-                .map(this::beginWrite)
+                .map(write -> beginWrite(request.getRequestId(), write))
                 .toList();
         long requestNumber = open(router, request);
         Runnable answer = () -> {
@@ -113,12 +122,15 @@ public final class WriteHandler {
     }
 
     /** Appends what {@code write} needs, and returns its result, which can be computed once that is applied. */
-    private Supplier<WriteResult> beginWrite(PayoutWrite write) {
+    private Supplier<WriteResult> beginWrite(long requestId, PayoutWrite write) {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
         String key = request.getIdempotencyKey();
-        WriteResult refusal = findTokenRefusal(write.getToken());
+        WriteId writeId = new WriteId(requestId, key, write.getToken(), request.getReplaces());
+        WriteResult refusal = !rejections.isEmpty() && rejections.containsKey(writeId)
+                ? rejections.get(writeId)
+                : findTokenRefusal(write.getToken());
         if (refusal != null) {
-            return () -> refusal;
+            return reject(writeId, refusal);
         }
         if (appender.getUnappliedPosition(key) != 0) {
             return () -> compareWithExisting(key, write.getBody());
@@ -137,11 +149,20 @@ public final class WriteHandler {
             return () -> createResult(Outcome.STALE_CLAIM).build();
         }
         if (!appender.isReplacementValid(request)) {
-            return () -> createResult(Outcome.INVALID_REPLACEMENT).build();
+            return reject(writeId, createResult(Outcome.INVALID_REPLACEMENT).build());
         }
         appender.appendPayout(request, write.getBody(), 0);
         return () ->
                 createResult(Outcome.CREATED).setPayout(state.getPayout(key)).build();
+    }
+
+    /** The client is told that the write is not committed, so a duplicate of its message must get the same result. */
+    private Supplier<WriteResult> reject(WriteId writeId, WriteResult result) {
+        rejections.put(writeId, result);
+        if (rejections.size() > MAX_REJECTIONS) {
+            rejections.pollFirstEntry();
+        }
+        return () -> result;
     }
 
     private @Nullable WriteResult findTokenRefusal(LogPoint token) {

@@ -1,7 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -16,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
 
 /** A sealed primary commits nothing, and a wrong suspicion costs only time. */
 class FencingTest extends Scenario {
@@ -36,6 +35,8 @@ class FencingTest extends Scenario {
         PacketFilter newAppends = network.holdPackets(matchFrom(standby, MessageCase.WITNESS_APPEND));
         operator.failOver(standby);
         awaitMatch(newAppends);
+        // The old primary would otherwise take a third epoch, as its successor is silent.
+        cluster.getMachines(ProcessKind.COORDINATOR).forEach(Machine::crash);
         assertOldPrimaryCommitsNothing();
     }
 

@@ -1,7 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
@@ -17,6 +15,7 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.RandomWorkload;
 import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 
 /** Every acknowledged payout is in exactly one place after a failover, and has its body if any copy survives. */
 class GapLedgerTest extends Scenario {
@@ -100,6 +99,19 @@ class GapLedgerTest extends Scenario {
                 .isGreaterThan(getModel().findPayout(key).getCreation().position());
         assertThat(awaitGapStatus(key, GapStatus.UNRESOLVED).getLedgersList()).hasSize(2);
         secondSearch.remove();
+        awaitGapStatus(key, GapStatus.RECOVERED);
+    }
+
+    @SeededTest
+    void signsOffAlthoughReachableSourcesKeepFailingToServeBodies(long seed) {
+        start(seed);
+        setBankConnected(false);
+        String key = writeGap().getFirst();
+        PacketFilter search = network.dropPackets(Scenario::isBodyRead);
+        awaitPromotionAfter(firstPrimary::destroy);
+        awaitSignOff();
+        assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.UNRESOLVED);
+        search.remove();
         awaitGapStatus(key, GapStatus.RECOVERED);
     }
 
