@@ -164,6 +164,12 @@ public final class Simulation {
         cluster.getMachines(site).forEach(Machine::destroy);
         stall.remove();
         cluster.runFor(random.nextLong(4_000));
+        // Witnesses keep everything for a region until it is declared lost, which small ones cannot.
+        if (cluster.getTopology().getSetting(Setting.WITNESS_CAPACITY_BYTES)
+                        < Setting.WITNESS_CAPACITY_BYTES.getDefaultValue()
+                || random.nextBoolean()) {
+            operator.declareSite(site, true);
+        }
     }
 
     private void forceFailover() {

@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A sealed primary commits nothing, and a wrong suspicion costs only time. */
 class FencingTest extends Scenario {

@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
@@ -15,7 +17,6 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.RandomWorkload;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Every acknowledged payout is in exactly one place after a failover, and has its body if any copy survives. */
 class GapLedgerTest extends Scenario {
