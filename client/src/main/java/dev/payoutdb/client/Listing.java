@@ -14,6 +14,9 @@ public final class Listing<T> {
     /** The API's largest page size. */
     public static final int MAX_PAGE_SIZE = 10_000;
 
+    /** The most payouts that a primary lists in one reply. A larger page costs memory, and saves no round trip to it. */
+    public static final int PAYOUT_PAGE_SIZE = 2_000;
+
     private static final int STREAM_PAGE_SIZE = 1_000;
 
     private final PageReader<T> reader;
@@ -41,12 +44,12 @@ public final class Listing<T> {
     }
 
     /** Passes every page to {@code consumer} on the calling thread, and requests the next page meanwhile. */
-    public void forEachPage(Consumer<List<T>> consumer) {
-        Page<T> page = getPage(null, MAX_PAGE_SIZE);
+    public void forEachPage(int limit, Consumer<List<T>> consumer) {
+        Page<T> page = getPage(null, limit);
         while (page.nextCursor() != null) {
             String cursor = page.nextCursor();
             CompletableFuture<Page<T>> nextPage =
-                    CompletableFuture.supplyAsync(() -> getPage(cursor, MAX_PAGE_SIZE), Thread::startVirtualThread);
+                    CompletableFuture.supplyAsync(() -> getPage(cursor, limit), Thread::startVirtualThread);
             consumer.accept(page.data());
             try {
                 page = nextPage.join();

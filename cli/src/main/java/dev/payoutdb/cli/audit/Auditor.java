@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * never removed, so a repeated read cannot hide a real difference.
  */
 final class Auditor {
-    private static final int SCAN_THREAD_COUNT = 8;
+    private static final int SCAN_THREAD_COUNT = 24;
     private static final int JOIN_THREAD_COUNT = 4;
     private static final int LOOKUP_SIZE = 1_000;
     private static final Duration RECHECK_INTERVAL = Duration.ofMillis(250);

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.audit;
 
+import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.ProviderClient;
 import java.time.Duration;
@@ -18,15 +19,19 @@ record HttpAuditSources(PayoutdbClient client, ProviderClient provider, int shar
     public void scanPayouts(int shard, Consumer<List<AuditRecord>> pageConsumer) {
         client.createOperatorClient()
                 .listPayouts(shard, null)
-                .forEachPage(page -> pageConsumer.accept(
-                        page.stream().map(AuditRecord::fromPayout).toList()));
+                .forEachPage(
+                        Listing.PAYOUT_PAGE_SIZE,
+                        page -> pageConsumer.accept(
+                                page.stream().map(AuditRecord::fromPayout).toList()));
     }
 
     @Override
     public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
         provider.listReceipts(afterReceiptId)
-                .forEachPage(page -> pageConsumer.accept(
-                        page.stream().map(AuditRecord::fromReceipt).toList()));
+                .forEachPage(
+                        Listing.MAX_PAGE_SIZE,
+                        page -> pageConsumer.accept(
+                                page.stream().map(AuditRecord::fromReceipt).toList()));
     }
 
     @Override

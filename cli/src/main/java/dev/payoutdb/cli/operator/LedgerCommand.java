@@ -238,7 +238,8 @@ public final class LedgerCommand {
         }
 
         @Override
-        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal) throws IOException {
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
             List<String> notes = new ArrayList<>();
             for (GapLedger ledger : ledgers) {
                 notes.add("ledger %s, %s, %s"

@@ -67,14 +67,19 @@ final class PayoutExport {
         }
     }
 
-    void writePayouts(List<Payout> payouts) {
-        StringBuilder lines = new StringBuilder();
-        for (Payout payout : payouts) {
-            totals.add(payout);
-            lines.append(format == Format.CSV ? formatCsvRow(payout) : Text.formatJson(payout) + "\n");
+    /** Returns the lines of {@code payouts}, and adds them to the totals. It is thread-safe. */
+    List<String> formatPayouts(List<Payout> payouts) {
+        synchronized (totals) {
+            payouts.forEach(totals::add);
         }
-        count += payouts.size();
-        writeHashed(lines.toString());
+        return payouts.stream()
+                .map(payout -> format == Format.CSV ? formatCsvRow(payout) : Text.formatJson(payout) + "\n")
+                .toList();
+    }
+
+    void writeLines(List<String> lines) {
+        count += lines.size();
+        writeHashed(String.join("", lines));
     }
 
     /** Writes the trailer. {@code notes} say what was exported. */

@@ -73,7 +73,8 @@ public final class UncertainCommand {
         }
 
         @Override
-        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) throws IOException {
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
+                throws IOException, InterruptedException {
             export.exportPayouts(
                     List.of(operator.listPayouts(shard, PayoutState.UNCERTAIN)),
                     0,

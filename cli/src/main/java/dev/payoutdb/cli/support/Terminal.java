@@ -15,7 +15,7 @@ public final class Terminal {
     private final PrintWriter output;
     private final PrintWriter errorOutput;
 
-    Terminal(CommandLine commandLine) {
+    public Terminal(CommandLine commandLine) {
         output = commandLine.getOut();
         errorOutput = commandLine.getErr();
     }

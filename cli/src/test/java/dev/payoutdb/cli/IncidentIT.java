@@ -1,0 +1,242 @@
+package dev.payoutdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.ClientOptions;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.Shard;
+import dev.payoutdb.testbed.cluster.ClusterFile;
+import dev.payoutdb.testbed.cluster.ClusterOptions;
+import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.proxy.ReplicationScope;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows incidents through the commands and the SDK, on one cluster of real processes. */
+class IncidentIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String HEADER =
+            "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name,replaces\n";
+    private static final Destination DESTINATION = new Destination("011000015", "000123456789", "Zoë Example");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private LocalCluster cluster;
+
+    @Test
+    void followsIncidentsFromStatusToAudit() throws Exception {
+        try (LocalCluster started = LocalCluster.up(new ClusterOptions(directory.resolve("cluster"))
+                .applyShortRunSettings()
+                .setShardCount(1)
+                .setManualSignOff(true))) {
+            cluster = started;
+            ClusterFile file = cluster.getClusterFile();
+            try (PayoutdbClient client = new PayoutdbClient(new ClientOptions(
+                    List.of(URI.create(file.getApiUrl("east")), URI.create(file.getApiUrl("west"))),
+                    file.operatorToken()))) {
+                checkSessions(client);
+                resolveUncertainPayouts(client);
+                recoverLostRegion(client);
+                findPlantedReceipts();
+            }
+        }
+    }
+
+    private void checkSessions(PayoutdbClient client) throws Exception {
+        Session session = client.openSession();
+        List<String> keys = List.of("..", "a/b?c=d e+f%20", "=ключ\u202e", "#4");
+        Tasks.runAll(
+                keys,
+                keys.size(),
+                key -> session.submitPayout(new PayoutRequest(key, "a.b/c", 100, "USD", DESTINATION)));
+        Session reader = client.openSession(session.getToken()).withMaxStaleness(Duration.ofHours(1));
+        keys.forEach(key ->
+                assertThat(reader.findPayout(key)).map(Payout::idempotencyKey).contains(key));
+        assertThat(reader.findPayout("absent")).isEmpty();
+        assertThat(reader.listAccountPayouts("a.b/c").stream()).hasSize(keys.size());
+        assertThatThrownBy(() -> session.submitPayout(new PayoutRequest("..", "a.b/c", 101, "USD", DESTINATION)))
+                .isInstanceOf(PayoutdbException.IdempotencyConflictException.class);
+        assertThat(run(0, "payout", "--account", "a.b/c").output())
+                .contains("=ключ\\u202e")
+                .doesNotContain("\u202e");
+        awaitShard(
+                client,
+                shard -> Long.valueOf(0).equals(shard.pendingCount())
+                        && Long.valueOf(keys.size()).equals(shard.payoutCount()));
+        run(0, "status");
+    }
+
+    private void resolveUncertainPayouts(PayoutdbClient client) throws Exception {
+        callProvider("PUT", "/v1/settings", "{\"lost_request_probability\": 1.0}");
+        run(0, "pay", writePayroll("7", 3));
+        awaitShard(client, shard -> Long.valueOf(3).equals(shard.uncertainCount()));
+        callProvider("PUT", "/v1/settings", "{\"lost_request_probability\": 0.0}");
+        assertThat(run(4, "uncertain", "list").output()).contains("7-2");
+        String export = directory.resolve("uncertain.csv").toString();
+        run(0, "uncertain", "export", "--output", export);
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            assertThat(run(
+                                    0,
+                                    "uncertain",
+                                    "resolve",
+                                    export,
+                                    "--as",
+                                    "cancelled",
+                                    "--bank-confirmation",
+                                    "case 1",
+                                    "--reason",
+                                    "lost",
+                                    "--yes")
+                            .output())
+                    .contains("3 resolved, 0 failed");
+        }
+        assertThat(run(
+                                4,
+                                "uncertain",
+                                "resolve",
+                                export,
+                                "--as",
+                                "paid",
+                                "--bank-confirmation",
+                                "case 2",
+                                "--reason",
+                                "wrong",
+                                "--yes")
+                        .output())
+                .contains("0 resolved, 3 failed");
+        run(0, "uncertain", "list");
+        Path mixed = Files.writeString(directory.resolve("mixed.csv"), HEADER + """
+                again,w0,10.01,USD,011000015,000123,Worker,7-0
+                7-1,w1,10.01,USD,011000015,000123,Worker,
+                7-2,w2,99.00,USD,011000015,000123,Worker,
+                orphan,w9,10.01,USD,011000015,000123,Worker,absent
+                """);
+        assertThat(run(4, "pay", mixed.toString()).output()).contains("1 new, 1 replayed, 1 conflicting, 1 rejected");
+        awaitShard(
+                client,
+                shard -> Long.valueOf(0).equals(shard.pendingCount())
+                        && Long.valueOf(8).equals(shard.payoutCount()));
+    }
+
+    private void recoverLostRegion(PayoutdbClient client) throws Exception {
+        run(0, "outbox", "pause", "--all", "--reason", "keep unsent");
+        awaitShard(
+                client,
+                shard -> Boolean.TRUE.equals(shard.outboxPaused())
+                        && Long.valueOf(0).equals(shard.payoutsAtRisk()));
+        cluster.stallReplication(ReplicationScope.ALL);
+        String payroll = writePayroll("gap", 2_500);
+        assertThat(run(0, "pay", payroll).output()).contains("2,500 new");
+        cluster.destroy("east");
+        cluster.resumeReplication(ReplicationScope.ALL);
+        // The first router is dead, and the shard has no primary yet.
+        assertThat(run(0, "pay", writePayroll("during", 10)).output()).contains("10 rows");
+        awaitShard(client, shard -> shard.state().equals("awaiting_sign_off"));
+        assertThat(run(4, "status").output()).startsWith("PROBLEM  Shard 0: payments wait for a sign-off");
+        assertThat(run(0, "ledger", "show", "latest").output())
+                .contains("25,025.00", "Next: payoutdb ledger sign-off incident-");
+        run(9, "ledger", "show", "s0-e99");
+        assertThat(run(0, "ledger", "sign-off", "latest", "--reason", "reviewed")
+                        .output())
+                .contains("with 2,500 entries");
+        run(0, "outbox", "resume", "--shard", "0", "--reason", "signed off");
+        Path export = directory.resolve("ledger.csv");
+        JsonNode summary = run(0, "ledger", "export", "latest", "--output", export.toString(), "--json")
+                .parseJson();
+        String text = Files.readString(export);
+        assertThat(summary.get("count").asLong()).isEqualTo(2_500);
+        assertThat(text.lines().filter(line -> line.startsWith("\"gap-")))
+                .hasSize(2_500)
+                .doesNotHaveDuplicates();
+        assertThat(text)
+                .contains(Hashing.sha256()
+                        .hashString(text.substring(0, text.indexOf("#sha256")), StandardCharsets.UTF_8)
+                        .toString());
+        assertThat(run(0, "pay", payroll).output()).contains("0 new, 2,500 replayed");
+        awaitShard(
+                client,
+                shard -> Long.valueOf(0).equals(shard.pendingCount())
+                        && Long.valueOf(0).equals(shard.unresolvedCount()));
+        assertThat(run(0, "audit").output()).contains("Balanced: 2,518 payouts, 2,515 receipts");
+        assertThat(run(0, "actions").output()).contains("sign_off", "reviewed", "7-0 as cancelled (case 1)");
+    }
+
+    private void findPlantedReceipts() throws Exception {
+        callProvider(
+                "POST",
+                "/v1/submissions",
+                Text.formatJson(Map.of(
+                        "payouts",
+                        List.of(
+                                new PayoutRequest("gap-0", "w0", 1002, "USD", DESTINATION),
+                                new PayoutRequest("foreign", "w0", 5, "EUR", DESTINATION)))));
+        JsonNode report = run(4, "audit", "--json").parseJson();
+        assertThat(report.get("findings").findValuesAsText("kind"))
+                .containsExactly("duplicate", "receipt_without_payout", "differing_amount");
+        assertThat(report.get("currencies").findValuesAsText("difference_minor"))
+                .containsExactly("5", "1002");
+    }
+
+    private String writePayroll(String name, int rowCount) throws IOException {
+        String rows = IntStream.range(0, rowCount)
+                .mapToObj(index -> "%s-%d,w%d,10.01,USD,011000015,000123,Worker,\n".formatted(name, index, index))
+                .collect(Collectors.joining());
+        return Files.writeString(directory.resolve(name + ".csv"), HEADER + rows)
+                .toString();
+    }
+
+    private void callProvider(String method, String path, String body) throws Exception {
+        ClusterFile file = cluster.getClusterFile();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(file.providerUrl() + path))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .header("Authorization", "Bearer " + file.providerToken())
+                    .method(method, HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+            assertThat(http.send(request, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    private static void awaitShard(PayoutdbClient client, Predicate<Shard> condition) {
+        await().atMost(TIMEOUT)
+                .until(() -> client.createOperatorClient().listShards().getFirst(), condition);
+    }
+
+    private CommandRun run(int expectedExitCode, String... arguments) {
+        return CommandRun.run(Stream.concat(
+                                Stream.of(arguments),
+                                Stream.of("--dir", cluster.getDirectory().toString()))
+                        .toArray(String[]::new))
+                .expectExit(expectedExitCode);
+    }
+}

@@ -1,0 +1,169 @@
+package dev.payoutdb.cli.pay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.payoutdb.cli.CommandRun;
+import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.PayoutRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Currency;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class PayrollFileTest {
+    private static final String HEADER = "account_id,amount,currency,routing_number,account_number,holder_name";
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "1234.5|USD|123450",
+                "1,234.50|USD|123450",
+                "1.234,50|EUR|123450",
+                "1\u00a0234,50 €|EUR|123450",
+                "$1,234.50|USD|123450",
+                "1'234.50|CHF|123450",
+                "1,23,456.00|INR|12345600",
+                "0,500|EUR|50",
+                "1,234,567|USD|123456700",
+                "0.29|USD|29",
+                "1,234|JPY|1234",
+                "1.234|KWD|1234",
+                "90071992547409.91|USD|9007199254740991"
+            })
+    void parsesAmountExactly(String cell, String currency, long expectedMinor) throws InvalidRowException {
+        assertThat(new AmountParser(null, true).parseMinorUnits(cell, Currency.getInstance(currency)))
+                .isEqualTo(expectedMinor);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1,234|USD|ambiguous",
+                "1.230|USD|ambiguous",
+                "1,234|KWD|ambiguous",
+                "1.000|JPY|ambiguous",
+                "1234.567|USD|decimal places",
+                "10.5|JPY|decimal places",
+                "1.2E+3|USD|scientific",
+                "-5|USD|positive",
+                "(5.00)|USD|positive",
+                "0.00|USD|from 1",
+                "€5|USD|not an amount",
+                "$|USD|not an amount",
+                "12,34.50|USD|not an amount",
+                "90071992547409.92|USD|from 1"
+            })
+    void refusesAmount(String cell, String currency, String expectedCause) {
+        assertThatThrownBy(() -> new AmountParser(null, true).parseMinorUnits(cell, Currency.getInstance(currency)))
+                .hasMessageContaining(expectedCause);
+    }
+
+    @Test
+    void readsAmbiguousAmountWithNamedSeparator() throws InvalidRowException {
+        assertThat(new AmountParser(AmountParser.DecimalSeparator.COMMA, false)
+                        .parseMinorUnits("1.234", Currency.getInstance("EUR")))
+                .isEqualTo(123400);
+        assertThatThrownBy(() -> new AmountParser(null, false).parseMinorUnits("1.234", Currency.getInstance("KWD")))
+                .hasMessageContaining("ambiguous");
+    }
+
+    @Test
+    void readsSpreadsheetForm() throws IOException {
+        Path path = Files.writeString(
+                directory.resolve("payroll.csv"),
+                "\uFEFFJanuary payroll;;;;;\r\n\r\nHolder Name;AMOUNT;Currency;accountId;Routing-Number;account_number\r\n;;;;;\r\n\"Zoë; B\";1.234,50;usd; w:1 ;'011000015;\"=\"\"000123\"\"\"\r\n");
+        PayrollOptions options = new PayrollOptions();
+        options.payRun = "jan";
+        try (Payroll payroll = new Payroll();
+                Progress progress = new Terminal(new CommandLine(new PayCommand())).startProgress("Validating", 0)) {
+            payroll.readFile(path, options, new RowProblems(null), progress);
+            assertThat(payroll.readRows(10))
+                    .containsExactly(new PayrollRow(
+                            5,
+                            new PayoutRequest(
+                                    "jan:w%3A1",
+                                    "w:1", 123450, "USD", new Destination("011000015", "000123", "Zoë; B"))));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "w2,5,USD,011000015,1.23457E+11,B|scientific notation",
+                "w2,5,USD,011000015,123456.0,B|formatted it as a number",
+                "w2,5,USD,011000015,####,B|error value",
+                "w2,5,USD,011000015,1234567890123450,B|15th digit",
+                "w2,5,USD,11000015,123,B|leading zeros",
+                "w2,1,234.50,USD,011000015,123,B|7 cells",
+                "w2,5,USD,011000015,123|5 cells",
+                "w1,6,USD,011000015,123,B|repeats the account of row 2",
+                "w2,5,XAU,011000015,123,B|ISO 4217",
+                ",5,,,,Total|total",
+                "w2,5\u001b[2J,USD,011000015,123,B|\\u001b"
+            })
+    void refusesRowWithNumberAndCause(String row, String expectedCause) throws IOException {
+        CommandRun run = runDryRun(HEADER + "\nw1,5,USD,011000015,123,A\n" + row + "\n", "--pay-run", "jan")
+                .expectExit(5);
+        assertThat(run.errorOutput())
+                .contains("row 3: ", expectedCause, "Nothing was sent")
+                .doesNotContain("\u001b");
+    }
+
+    @Test
+    void separatesRepeatedAccountBySplit() throws IOException {
+        String text = HEADER + ",part\nw1,5,USD,011000015,123,A,salary\nw1,5,USD,011000015,123,A,bonus\n";
+        assertThat(runDryRun(text, "--pay-run", "jan", "--split-column", "Part")
+                        .expectExit(0)
+                        .output())
+                .contains("10.00");
+        runDryRun(text, "--pay-run", "jan", "--split-column", "amount").expectExit(5);
+        assertThat(RowParser.deriveKey("a", "b", "c"))
+                .isEqualTo("a:b:c")
+                .isNotIn(RowParser.deriveKey("a:b", "c", ""), RowParser.deriveKey("a", "b:c", ""));
+    }
+
+    @Test
+    void refusesFileWithCause() throws IOException {
+        assertThat(runDryRun(HEADER + "\nw1,5,USD,1,1,A\n").expectExit(5).errorOutput())
+                .contains("--pay-run");
+        assertThat(runDryRun(HEADER + ",idempotency_key\nw1,5,USD,1,1,A,k\n", "--pay-run", "jan")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("Omit --pay-run");
+        assertThat(runDryRun("w0,5,USD,1,1,A\n" + HEADER + "\nw1,5,USD,1,1,A\n", "--pay-run", "jan")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("above the header");
+        assertThat(runDryRun(HEADER + "\nw1,5,USD,1,1,\"A\nw2,5,USD,1,1,B\n", "--pay-run", "jan")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("row 2");
+        assertThat(runDryRun(HEADER + "\nw1,5,USD,1,1,Zoë\n", "--pay-run", "jan", "--encoding", "US-ASCII")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("--encoding");
+    }
+
+    private CommandRun runDryRun(String text, String... options) throws IOException {
+        Path path = Files.writeString(directory.resolve("payroll.csv"), text);
+        return CommandRun.run(Stream.concat(Stream.of("pay", path.toString(), "--dry-run"), Stream.of(options))
+                .toArray(String[]::new));
+    }
+}

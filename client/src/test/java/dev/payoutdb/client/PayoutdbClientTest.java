@@ -1,0 +1,195 @@
+package dev.payoutdb.client;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.Outcome;
+import dev.payoutdb.client.model.PayoutRequest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PayoutdbClientTest {
+    private static final String PAYOUT = "{\"idempotency_key\": \"a\", \"state\": \"pending\", \"future_field\": 1}";
+    private static final Reply REFUSED = new Reply(503, formatProblem(503, "overloaded", "not_committed"), "refused");
+    private static final Reply CONNECTION_CLOSED = new Reply(0, "", "");
+
+    private record Reply(int status, String body, String token) {}
+
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final List<String> bodies = new CopyOnWriteArrayList<>();
+    private final List<String> tokens = new CopyOnWriteArrayList<>();
+    private volatile int retryAfterSeconds;
+    private HttpServer server;
+    private ClientOptions options;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+                tokens.add(requireNonNullElse(exchange.getRequestHeaders().getFirst("Session-Token"), ""));
+                Reply reply = requireNonNullElse(replies.poll(), REFUSED);
+                if (reply.status() != 0) {
+                    exchange.getResponseHeaders().add("Session-Token", reply.token());
+                    exchange.getResponseHeaders().add("Retry-After", Integer.toString(retryAfterSeconds));
+                    exchange.sendResponseHeaders(reply.status(), 0);
+                    exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
+                }
+            }
+        });
+        server.start();
+        options = new ClientOptions(
+                        List.of(URI.create(
+                                "http://127.0.0.1:" + server.getAddress().getPort())),
+                        "secret")
+                .setBackoff(Duration.ofMillis(1), Duration.ofMillis(2))
+                .setRetryBudget(3, 0);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void keepsUnknownOutcomeAcrossRefusals() {
+        replies.add(CONNECTION_CLOSED);
+        assertThat(submitExpectingFailure().getOutcome()).isEqualTo(Outcome.UNKNOWN);
+        assertThat(bodies).hasSize(4).containsOnly(bodies.getFirst());
+    }
+
+    @Test
+    void reportsNotCommittedWhenEveryAttemptWasRefused() {
+        assertThat(submitExpectingFailure().getOutcome()).isEqualTo(Outcome.NOT_COMMITTED);
+    }
+
+    @Test
+    void reportsConflictAfterUnknownAttemptAsNotCommitted() {
+        replies.addAll(List.of(
+                CONNECTION_CLOSED, new Reply(409, formatProblem(409, "idempotency_conflict", "not_committed"), "t")));
+        PayoutdbException error = submitExpectingFailure();
+        assertThat(error).isInstanceOf(PayoutdbException.IdempotencyConflictException.class);
+        assertThat(error.getOutcome()).isEqualTo(Outcome.NOT_COMMITTED);
+    }
+
+    @Test
+    void makesNoRetryBeforeRetryAfter() {
+        retryAfterSeconds = 61;
+        assertThat(submitExpectingFailure()).isInstanceOf(PayoutdbException.UnavailableException.class);
+        assertThat(bodies).hasSize(1);
+    }
+
+    @Test
+    void retriesOnlyFailedItemsAndKeepsTheirOutcomes() {
+        replies.add(new Reply(
+                200,
+                "{\"results\": [{\"payout\": %s}, {\"error\": %s}, {\"error\": %s}]}"
+                        .formatted(PAYOUT, formatProblem(503, "shard_unavailable", "unknown"), REFUSED.body()),
+                "t"));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            List<Result> results = client.openSession()
+                    .submitPayouts(List.of(createRequest("first"), createRequest("second"), createRequest("third")));
+            assertThat(results)
+                    .map(result ->
+                            result.error() == null ? null : result.error().outcome())
+                    .containsExactly(null, Outcome.UNKNOWN, Outcome.NOT_COMMITTED);
+        }
+        assertThat(bodies.getLast()).contains("second", "third").doesNotContain("first");
+    }
+
+    @Test
+    void splitsBatchThatIsTooLarge() {
+        Reply oneResult = new Reply(200, "{\"results\": [{\"payout\": %s}]}".formatted(PAYOUT), "t");
+        replies.addAll(List.of(
+                new Reply(413, formatProblem(413, "request_too_large", "not_committed"), ""), oneResult, oneResult));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(client.openSession().submitPayouts(List.of(createRequest("first"), createRequest("second"))))
+                    .hasSize(2)
+                    .allMatch(result -> result.payout() != null);
+        }
+    }
+
+    @Test
+    void carriesTokensAndIgnoresThoseOfRefusals() {
+        replies.addAll(List.of(
+                REFUSED,
+                new Reply(201, PAYOUT, "merged"),
+                new Reply(404, formatProblem(404, "not_found", "not_committed"), "newer")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            Session session = client.openSession("one, two");
+            session.submitPayout(createRequest("a"));
+            assertThat(session.withMaxStaleness(Duration.ZERO).findPayout("b")).isEmpty();
+            assertThat(session.getToken()).isEqualTo("newer");
+        }
+        assertThat(tokens).containsExactly("one,two", "one,two", "merged");
+    }
+
+    @Test
+    void mergesTokensThatExceedOneHeader() {
+        replies.addAll(List.of(new Reply(200, "{}", "merged"), new Reply(201, PAYOUT, "final")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            Session session =
+                    client.openSession(String.join(",", "a".repeat(5_000), "b".repeat(5_000), "c".repeat(5_000)));
+            session.submitPayout(createRequest("a"));
+            assertThat(session.getToken()).isEqualTo("final");
+        }
+        assertThat(tokens.getLast()).isEqualTo("c".repeat(5_000) + ",merged");
+    }
+
+    @Test
+    void keepsTokenOfConcurrentReply() {
+        SessionTokens sessionTokens = new SessionTokens();
+        sessionTokens.replace(List.of(), "start");
+        List<String> sentTokens = sessionTokens.getAll();
+        sessionTokens.replace(sentTokens, "first");
+        sessionTokens.replace(sentTokens, "second");
+        assertThat(sessionTokens.getAll()).containsExactly("first", "second");
+    }
+
+    @Test
+    void doesNotRepeatFailoverWithUnknownOutcome() {
+        replies.add(CONNECTION_CLOSED);
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThatThrownBy(() -> client.createOperatorClient().failOver(0, 1, null, "test"))
+                    .hasMessageContaining("outcome=unknown");
+        }
+        assertThat(bodies).hasSize(1);
+    }
+
+    @Test
+    void refusesPlainHttpBeyondLoopback() {
+        assertThatThrownBy(() -> new ClientOptions(List.of(URI.create("http://router.invalid")), "secret"))
+                .hasMessageContaining("unencrypted");
+    }
+
+    private PayoutdbException submitExpectingFailure() {
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            return org.junit.jupiter.api.Assertions.assertThrows(
+                    PayoutdbException.class, () -> client.openSession().submitPayout(createRequest("a")));
+        }
+    }
+
+    private static PayoutRequest createRequest(String key) {
+        return new PayoutRequest(key, "w1", 100, "USD", new Destination("1", "2", "A"));
+    }
+
+    private static String formatProblem(int status, String code, String outcome) {
+        return "{\"status\": %d, \"code\": \"%s\", \"detail\": \"\", \"outcome\": \"%s\"}"
+                .formatted(status, code, outcome);
+    }
+}
