@@ -41,6 +41,7 @@ public final class ApiJson {
         }
     }
 
+    @SuppressWarnings("TypeParameterUnusedInFormals") // JavaType, unlike Class, has no type parameter.
     static <T> T decode(byte[] json, JavaType type) throws IOException {
         return MAPPER.readValue(json, type);
     }

@@ -17,6 +17,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -171,14 +172,7 @@ public final class CsvInput implements Closeable {
                 index < SEPARATORS.length() && !closest.missingColumns().isEmpty();
                 index++) {
             char separator = SEPARATORS.charAt(index);
-            Iterator<CsvRecord> candidates = createReaderBuilder(separator)
-                    .allowUnclosedQuote(true)
-                    .trimWhitespacesAroundQuotes(false)
-                    .allowExtraCharsAfterClosingQuote(true)
-                    .ofCsvRecord(start)
-                    .iterator();
-            while (!closest.missingColumns().isEmpty() && candidates.hasNext()) {
-                CsvRecord record = candidates.next();
+            for (CsvRecord record : readCandidates(start, separator)) {
                 List<String> columns = record.getFields().stream()
                         .map(CsvInput::normalizeColumn)
                         .toList();
@@ -202,6 +196,20 @@ public final class CsvInput implements Closeable {
             }
         }
         return closest;
+    }
+
+    /** Returns the records up to the first syntax error, which a wrong {@code separator} causes after a quoted cell. */
+    private static List<CsvRecord> readCandidates(String start, char separator) {
+        List<CsvRecord> candidates = new ArrayList<>();
+        try {
+            createReaderBuilder(separator)
+                    .allowUnclosedQuote(true)
+                    .ofCsvRecord(start)
+                    .forEach(candidates::add);
+            return candidates;
+        } catch (CsvParseException _) {
+            return candidates;
+        }
     }
 
     private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator) {
