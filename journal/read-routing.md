@@ -69,8 +69,12 @@ that the collapse is gone. **No run shows that the limit protects payouts**, bec
 The payout rate matched the offered rate in every window. The primary's resident memory stayed at 527 to 531 MiB, and the
 router's live heap was about 85 MiB after an overload.
 
-One overload run with delayed refusals had not ended 75 s after its load should have, and was stopped without a result. The
-cause is unknown, and it did not recur in the next two runs.
+## A primary's death under reads
+
+`bin/payoutdb bench failover --shards 1 --warm-up 15`, with a gap of 50,000 and a load average of about 60. Without reads,
+the ledger was reconciled 3.9 s after the death. With 5,000 reads/s it took 4.3 s by the logs, but that run has no verdict:
+the load generator never finished draining, also in a second run and in one overload run. The router then held no open
+request, and the generator no operation, so the generator loses a callback.
 
 ## Defects found on the way
 
