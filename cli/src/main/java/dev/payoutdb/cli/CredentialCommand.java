@@ -2,6 +2,7 @@ package dev.payoutdb.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.server.api.Credential;
 import dev.payoutdb.server.api.CredentialFile;
 import dev.payoutdb.server.api.Role;

@@ -18,6 +18,7 @@ import dev.payoutdb.cli.operator.SiteCommand;
 import dev.payoutdb.cli.operator.StatusCommand;
 import dev.payoutdb.cli.operator.UncertainCommand;
 import dev.payoutdb.cli.pay.PayCommand;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.server.config.ConfigurationException;

@@ -1,6 +1,6 @@
 package dev.payoutdb.cli.bench;
 
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.testbed.bench.Benchmark;
 import dev.payoutdb.testbed.bench.BenchmarkReport;
 import dev.payoutdb.testbed.bench.SavedRun;

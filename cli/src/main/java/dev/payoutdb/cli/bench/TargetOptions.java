@@ -1,6 +1,6 @@
 package dev.payoutdb.cli.bench;
 
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.testbed.history.CheckOptions;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
 import java.io.IOException;

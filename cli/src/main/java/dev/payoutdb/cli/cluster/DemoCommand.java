@@ -2,7 +2,7 @@ package dev.payoutdb.cli.cluster;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.demo.Demo;
 import java.io.IOException;

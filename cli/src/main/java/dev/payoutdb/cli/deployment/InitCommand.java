@@ -1,6 +1,6 @@
 package dev.payoutdb.cli.deployment;
 
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;

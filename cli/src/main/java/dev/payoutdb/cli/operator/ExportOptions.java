@@ -3,7 +3,7 @@ package dev.payoutdb.cli.operator;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.Closer;
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.SpillFile;

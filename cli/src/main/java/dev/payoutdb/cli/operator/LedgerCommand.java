@@ -2,7 +2,7 @@ package dev.payoutdb.cli.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Tasks;

@@ -1,6 +1,6 @@
 package dev.payoutdb.cli.operator;
 
-import dev.payoutdb.cli.CommandException;
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.model.Shard;

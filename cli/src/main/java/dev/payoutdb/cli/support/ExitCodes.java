@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.support;
 
-import dev.payoutdb.cli.CommandException;
 import dev.payoutdb.client.PayoutdbException;
 
 /** The exit codes of the client and operator commands, besides picocli's 0, 1 and 2. The JVM uses 3 when it is out of memory. */

@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.support;
 
-import dev.payoutdb.cli.CommandException;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.support;
 
-import dev.payoutdb.cli.CommandException;
 import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;

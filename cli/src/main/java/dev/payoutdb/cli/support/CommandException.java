@@ -1,4 +1,4 @@
-package dev.payoutdb.cli;
+package dev.payoutdb.cli.support;
 
 /** A failure that the command reports in one line, without a stack trace. The exit code is 1 by default. */
 public class CommandException extends RuntimeException {

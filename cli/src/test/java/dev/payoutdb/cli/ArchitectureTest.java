@@ -1,0 +1,146 @@
+package dev.payoutdb.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.util.IdentityHashMap;
+import java.util.Timer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+/** The dependency rules of docs/contributing.md. They are here because this module has the whole product on its class path. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.payoutdb");
+
+    /** The code that connects the protocol to the operating system. */
+    private static final DescribedPredicate<JavaClass> ADAPTERS = resideInAnyPackage(
+                    "..server.api",
+                    "..server.config",
+                    "..server.logging",
+                    "..server.process",
+                    "..server.security",
+                    "..server.transport",
+                    "..storage.disk")
+            .or(nameMatching(".*\\.storage\\.kv\\.Rocks.*"))
+            .or(nameMatching(
+                    ".*\\.server\\.gateway\\.(HttpBankProvider|WarmConnectionPool|BankProvider(Factory|Config)).*"))
+            .or(nameMatching(".*\\.server\\.coordinator\\.(?!Coordinat).*"));
+
+    /** The code that the simulation replays from a seed. A new package is included unless it is listed as an adapter. */
+    private static final DescribedPredicate<JavaClass> PROTOCOL = resideInAnyPackage(
+                    "dev.payoutdb.core..", "dev.payoutdb.storage..", "dev.payoutdb.server..")
+            .and(DescribedPredicate.not(ADAPTERS))
+            .as("are protocol code");
+
+    private static final String NONDETERMINISTIC_CALLS =
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*"
+                    + "|java\\.time\\..*\\.now\\(.*|java\\.lang\\.Math\\.random\\(.*|java\\.util\\.UUID\\.randomUUID\\(.*"
+                    + "|java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|.*\\.parallel(Stream)?\\(\\)"
+                    + "|com\\.google\\.common\\.base\\.Stopwatch\\..*";
+
+    @Test
+    void modulesDependOnlyOnLowerModules() {
+        layeredArchitecture()
+                .consideringOnlyDependenciesInLayers()
+                .layer("core")
+                .definedBy("dev.payoutdb.core..")
+                .layer("storage")
+                .definedBy("dev.payoutdb.storage..")
+                .layer("server")
+                .definedBy("dev.payoutdb.server..")
+                .layer("client")
+                .definedBy("dev.payoutdb.client..")
+                .layer("testbed")
+                .definedBy("dev.payoutdb.testbed..")
+                .layer("cli")
+                .definedBy("dev.payoutdb.cli..")
+                .whereLayer("core")
+                .mayNotAccessAnyLayer()
+                .whereLayer("client")
+                .mayNotAccessAnyLayer()
+                .whereLayer("storage")
+                .mayOnlyAccessLayers("core")
+                .whereLayer("server")
+                .mayOnlyAccessLayers("core", "storage")
+                .whereLayer("testbed")
+                .mayOnlyAccessLayers("core", "storage", "server", "client")
+                .whereLayer("cli")
+                .mayNotBeAccessedByAnyLayer()
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("dev.payoutdb.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void protocolUsesNoAdapterAndNoIoLibrary() {
+        noClasses()
+                .that(PROTOCOL)
+                .should()
+                .dependOnClassesThat(ADAPTERS.or(resideInAnyPackage(
+                        "io.netty..",
+                        "io.vertx..",
+                        "org.apache.zookeeper..",
+                        "org.rocksdb..",
+                        "java.net..",
+                        "java.nio.channels..",
+                        "java.nio.file..")))
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolUsesNoThreadsSystemClockOrUnseededRandomness() {
+        noClasses()
+                .that(PROTOCOL)
+                .should()
+                .dependOnClassesThat(belongToAnyOf(
+                        Thread.class,
+                        Timer.class,
+                        Executor.class,
+                        Executors.class,
+                        ExecutorService.class,
+                        ForkJoinPool.class,
+                        CompletableFuture.class,
+                        Clock.class,
+                        SecureRandom.class,
+                        ThreadLocalRandom.class,
+                        IdentityHashMap.class))
+                .orShould()
+                .callCodeUnitWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "the result differs between runs",
+                        call -> call.getTarget().getFullName().matches(NONDETERMINISTIC_CALLS)))
+                .check(CLASSES);
+    }
+
+    @Test
+    void checkersShareNoCodeWithServer() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..testbed.history", "..testbed.load", "..cli.audit")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("dev.payoutdb.server..", "dev.payoutdb.storage..")
+                .check(CLASSES);
+    }
+}
