@@ -128,7 +128,7 @@ final class PayoutUpdater {
         return Boolean.compare(after, before);
     }
 
-    private static void updateIndex(PositionTable<String> index, int change, StoredPayoutOrBuilder payout) {
+    private static void updateIndex(KeyIndex index, int change, StoredPayoutOrBuilder payout) {
         if (change > 0) {
             index.insert(payout.getCommitPosition(), payout.getEvidence().getIdempotencyKey());
         } else if (change < 0) {

@@ -51,12 +51,17 @@ final class PositionTable<V> implements WriteBackTable {
 
     /** Returns the next rows after {@code afterPosition}: at most {@code limit}, and none only if there are none. */
     NavigableMap<Long, V> scan(long afterPosition, int limit) {
+        return scan(afterPosition, Long.MAX_VALUE - 1, limit);
+    }
+
+    /** As {@link #scan(long, int)}, for the rows up to {@code lastPosition}. */
+    NavigableMap<Long, V> scan(long afterPosition, long lastPosition, int limit) {
         NavigableMap<Long, V> rows = new TreeMap<>();
         long cursor = afterPosition;
-        while (rows.isEmpty() && cursor != Long.MAX_VALUE) {
-            List<Row> stored = store.scan(encodeKey(cursor + 1), new byte[] {(byte) (prefix + 1)}, limit);
+        while (rows.isEmpty() && cursor < lastPosition) {
+            List<Row> stored = store.scan(encodeKey(cursor + 1), encodeKey(lastPosition + 1), limit);
             stored.forEach(row -> rows.put(decodeKey(row.key()), decoder.apply(row.value())));
-            long completeThrough = stored.size() < limit ? Long.MAX_VALUE : rows.lastKey();
+            long completeThrough = stored.size() < limit ? lastPosition : rows.lastKey();
             completeThrough = overlay(frozen, cursor, completeThrough, limit, rows);
             completeThrough = overlay(dirty, cursor, completeThrough, limit, rows);
             rows.tailMap(completeThrough, false).clear();

@@ -15,7 +15,6 @@ import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -168,21 +167,15 @@ public final class ShardState implements StateView {
 
     /** Returns the next pending payouts by commit position, and none only at the end. */
     public List<IndexEntry> scanPending(long afterPosition, int limit) {
-        return tables.header.getPendingCount() == 0 ? List.of() : toEntries(tables.pending.scan(afterPosition, limit));
+        return tables.pending.scan(afterPosition, limit);
     }
 
     /** Returns the next payouts for which a receipt may still appear, and none only at the end. */
     public List<IndexEntry> scanAwaitingReceipt(long afterPosition, int limit) {
-        return toEntries(tables.awaitingReceipt.scan(afterPosition, limit));
+        return tables.awaitingReceipt.scan(afterPosition, limit);
     }
 
     public List<StoredOperatorAction> scanActions(long afterPosition, int limit) {
         return List.copyOf(tables.actions.scan(afterPosition, limit).values());
-    }
-
-    private static List<IndexEntry> toEntries(Map<Long, String> rows) {
-        return rows.entrySet().stream()
-                .map(row -> new IndexEntry(row.getKey(), row.getValue()))
-                .toList();
     }
 }

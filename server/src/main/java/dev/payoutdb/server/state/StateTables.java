@@ -36,10 +36,10 @@ final class StateTables {
     final PositionIndex positions;
 
     /** The keys of pending payouts, by commit position. */
-    final PositionTable<String> pending;
+    final KeyIndex pending;
 
     /** The keys of payouts for which a receipt may still appear, by commit position. */
-    final PositionTable<String> awaitingReceipt;
+    final KeyIndex awaitingReceipt;
 
     final PositionTable<StoredBatch> batches;
     final PositionTable<StoredLedger> ledgers;
@@ -72,7 +72,7 @@ final class StateTables {
         positions = new PositionIndex(store, 'i');
         ledgers = new PositionTable<>(
                 store, 'l', StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
-        pending = new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString);
+        pending = new KeyIndex(new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString));
         payouts = new RowTable<>(
                 store,
                 'p',
@@ -84,13 +84,23 @@ final class StateTables {
                         payout -> PAYOUT_BYTES
                                 + payout.getBody().size()
                                 + payout.getWithheldBody().size()));
-        awaitingReceipt = new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString);
+        awaitingReceipt =
+                new KeyIndex(new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString));
         actions = new PositionTable<>(
                 store,
                 'x',
                 StoredOperatorAction::toByteArray,
                 bytes -> Protos.parse(StoredOperatorAction.parser(), bytes));
-        tables = List.of(accounts, batches, claims, positions, ledgers, pending, payouts, awaitingReceipt, actions);
+        tables = List.of(
+                accounts,
+                batches,
+                claims,
+                positions,
+                ledgers,
+                pending.getTable(),
+                payouts,
+                awaitingReceipt.getTable(),
+                actions);
         header = readHeader(store, clusterId, shard);
     }
 
