@@ -164,7 +164,11 @@ public final class Simulation {
         cluster.getMachines(site).forEach(Machine::destroy);
         stall.remove();
         cluster.runFor(random.nextLong(4_000));
-        // Witnesses keep everything for a region until it is declared lost, which small ones cannot.
+        declareLost(site);
+    }
+
+    /** Witnesses keep everything for a region until it is declared lost. Large ones can do without the declaration. */
+    private void declareLost(Site site) {
         if (cluster.getTopology().getSetting(Setting.WITNESS_CAPACITY_BYTES)
                         < Setting.WITNESS_CAPACITY_BYTES.getDefaultValue()
                 || random.nextBoolean()) {
@@ -194,6 +198,8 @@ public final class Simulation {
         confirmFences();
         if (random.nextBoolean()) {
             cluster.healAll();
+        } else {
+            declareLost(Site.EAST);
         }
     }
 

@@ -35,6 +35,7 @@ public final class WitnessLink {
     private long readmitPosition;
     private boolean readmitted;
     private boolean needsReset;
+    private boolean reportedEmptyLog;
     private int usedCapacityPercent;
     private long lastReplyAtMs;
     private boolean hasReplied;
@@ -104,7 +105,7 @@ public final class WitnessLink {
         if (sentPosition < log.getBase().getPosition()) {
             rewindTo(LogSummaries.NO_COMMON_POSITION);
         }
-        if (needsReset && mayReset) {
+        if (needsReset && (mayReset || reportedEmptyLog)) {
             append.setResetToPrevious(true);
             needsReset = false;
             rewindSequence = nextSequence;
@@ -145,6 +146,7 @@ public final class WitnessLink {
             matchedPosition = 0;
         }
         readmitted = reply.getReadmitted();
+        reportedEmptyLog = reply.hasLog() && reply.getLog().getEndPosition() == 0;
         confirmedRound = Math.max(confirmedRound, reply.getRound());
         if (reply.getResult() == Result.ACCEPTED) {
             matchedPosition = Math.max(matchedPosition, reply.getMatchedPosition());

@@ -20,7 +20,7 @@ public final class SnapshotServer implements StateListener {
     private static final long IDLE_TIMEOUT_MS = 15_000;
     private static final int PAGES_PER_REPLY = 4;
 
-    private record Session(long snapshotId, Snapshot snapshot, long position, long lastReadAtMs) {}
+    private record Session(long loadId, long snapshotId, Snapshot snapshot, long position, long lastReadAtMs) {}
 
     private final ShardContext context;
     private final KeyValueStore store;
@@ -33,16 +33,18 @@ public final class SnapshotServer implements StateListener {
 
     public void receive(String follower, Envelope request) {
         SnapshotRead read = request.getSnapshotRead();
-        SnapshotPage.Builder page =
-                SnapshotPage.newBuilder().setSnapshotId(read.getSnapshotId()).setStartKey(read.getStartKey());
+        SnapshotPage.Builder page = SnapshotPage.newBuilder().setStartKey(read.getStartKey());
         Session session = sessions.get(follower);
-        boolean isKnown = session != null && session.snapshotId() == read.getSnapshotId();
+        // A repeated first read may create a second snapshot, whose pages must not continue those of the first.
+        boolean isKnown = session != null
+                && read.getSnapshotId() == (read.getStartKey().isEmpty() ? session.loadId() : session.snapshotId());
         if (!isKnown && read.getStartKey().isEmpty() && !context.getState().isReloading()) {
             if (session != null) {
                 session.snapshot().close();
             }
             session = new Session(
                     read.getSnapshotId(),
+                    context.environment().createRandomId(),
                     store.createSnapshot(),
                     context.stateMachine().getWrittenPosition(),
                     0);
@@ -52,12 +54,16 @@ public final class SnapshotServer implements StateListener {
             sessions.put(
                     follower,
                     new Session(
-                            session.snapshotId(), session.snapshot(), session.position(), context.getMonotonicMs()));
+                            session.loadId(),
+                            session.snapshotId(),
+                            session.snapshot(),
+                            session.position(),
+                            context.getMonotonicMs()));
             List<Row> rows =
                     session.snapshot().scan(read.getStartKey().toByteArray(), PAGES_PER_REPLY * context.getPageBytes());
             rows.forEach(row -> page.addKeys(UnsafeByteOperations.unsafeWrap(row.key()))
                     .addValues(UnsafeByteOperations.unsafeWrap(row.value())));
-            page.setLast(rows.isEmpty());
+            page.setSnapshotId(session.snapshotId()).setLast(rows.isEmpty());
         } else {
             page.setExpired(true);
         }

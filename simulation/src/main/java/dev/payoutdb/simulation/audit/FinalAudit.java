@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.audit;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -104,6 +105,7 @@ public final class FinalAudit {
                         .verifyPayouts();
                 LedgerAudit.verifyLedgers(cluster.getModel(shard), listing.orElseThrow());
                 ReplicaAudit.verifyReplicas(cluster, shard, listing.orElseThrow());
+                verifyWitnessesReadmitted(shard);
                 return listing.orElseThrow();
             } catch (Violation violation) {
                 if (getNowMs() >= deadlineMs) {
@@ -113,6 +115,19 @@ public final class FinalAudit {
             }
             cluster.runFor(delayMs);
         }
+    }
+
+    private void verifyWitnessesReadmitted(int shard) {
+        NodeStatus status = cluster.getPrimary(shard).getNode().getStatus();
+        verify(
+                status.hasPrimaryStatus()
+                        && status.getPrimaryStatus().getWitnessesList().stream()
+                                .allMatch(witness -> witness.getReadmitted()
+                                        || !cluster.getMachine(witness.getName())
+                                                .isRunning()),
+                "witness-not-readmitted",
+                "%s",
+                status);
     }
 
     private long getNowMs() {

@@ -51,6 +51,7 @@ public final class Machine {
     private Cancellable supervisorRestart = () -> {};
     private long lastUncleanStopNanos = -1;
     private @Nullable Router router;
+    private @Nullable Node node;
     private Consumer<Runnable> stopAction = Runnable::run;
 
     /** A copy of everything that a machine has made durable. */
@@ -103,6 +104,10 @@ public final class Machine {
 
     public Router getRouter() {
         return requireNonNull(router, "The machine has never run a router");
+    }
+
+    public Node getNode() {
+        return requireNonNull(node, "The machine has never run a node");
     }
 
     public boolean isRunning() {
@@ -215,9 +220,9 @@ public final class Machine {
         switch (spec.kind()) {
             case NODE -> {
                 LogStore logStore = openObservedJournal();
-                Node node = new Node(environment, logStore, store);
+                node = new Node(environment, logStore, store);
                 stopAction = onStopped -> {
-                    node.stop();
+                    getNode().stop();
                     logStore.close();
                     onStopped.run();
                 };

@@ -34,11 +34,15 @@ class SendingTest extends Scenario {
                 matchFrom(firstPrimary, MessageCase.HANDOVER).and(Scenario::isBatchHandover));
         String key = writePayout();
         awaitMatch(handovers);
+        // A handover of the new epoch would raise the floor, which also stops the old one.
+        PacketFilter newHandovers = network.holdPackets(matchFrom(standby, MessageCase.HANDOVER));
         awaitPromotionAfter(() -> operator.failOver(standby));
-        awaitReceipts(List.of(key));
+        runUntil("the attestation is committed", () -> countPath("outcome.abandoned") > 0);
         handovers.remove();
-        cluster.runFor(1_000);
-        assertThat(countPath("outcome.abandoned")).isPositive();
+        cluster.runFor(500);
+        assertThat(bank.findReceipt(key)).isNull();
+        newHandovers.remove();
+        awaitReceipts(List.of(key));
     }
 
     @SeededTest

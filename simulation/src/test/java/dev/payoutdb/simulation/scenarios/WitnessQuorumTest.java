@@ -185,6 +185,51 @@ class WitnessQuorumTest extends Scenario {
     }
 
     @SeededTest
+    void neverJoinsThePagesOfTwoSnapshots(long seed) {
+        start(seed, createEagerTrimming().set(Setting.PAGE_BYTES, 1));
+        writePayouts(3);
+        cluster.runFor(2_000);
+        PacketFilter firstPages = network.holdPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_PAGE));
+        List<Packet> reads = recordPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_READ));
+        eastReplica.destroy();
+        eastReplica.start();
+        awaitMatch(firstPages);
+        eastReplica.getLoop().setPaused(true);
+        firstPages.remove();
+        awaitPromotionAfter(() -> restart(firstPrimary));
+        String accountId =
+                getModel().getAccountIds().stream().sorted().findFirst().orElseThrow();
+        write(createSession(), clients.createRequest(accountId));
+        cluster.runFor(1_000);
+        network.route(reads.getFirst());
+        cluster.runFor(10);
+        eastReplica.getLoop().setPaused(false);
+    }
+
+    @SeededTest
+    void resetsAWitnessThatCommitsNeedBeforeItsBodiesAreSearched(long seed) {
+        start(seed, createEagerTrimming());
+        setBankConnected(false);
+        writePayout();
+        cluster.runFor(1_000);
+        getWitness(Site.CENTRAL).crash();
+        writePayouts(3);
+        cluster.runFor(3_000);
+        stallReplication();
+        writePayout();
+        PacketFilter search = network.dropPackets(Scenario::isBodyRead);
+        awaitPromotionAfter(firstPrimary::destroy);
+        cluster.runFor(500);
+        getWitness(Site.EAST).crash();
+        getWitness(Site.CENTRAL).start();
+        List<Result<WrittenPayout>> results = sendWrite(createSession(), createRequest());
+        cluster.runFor(500);
+        search.remove();
+        runUntil("the write is answered", () -> !results.isEmpty());
+        writePayout();
+    }
+
+    @SeededTest
     void completesAFailoverOnFullWitnesses(long seed) {
         start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 20_000));
         PacketFilter stall = stallReplication();
