@@ -49,8 +49,14 @@ public final class Candidacy {
      * @param oldWitnessGroup the group to seal, which only a forced failover changes
      * @param oldForcedEpoch the newest forced epoch before this candidacy
      * @param epochStart the epoch start, so far without its replay position
+     * @param prefetchedChunks evidence that was read before the seal
      */
-    public record Inputs(ShardRecord shardRecord, String oldWitnessGroup, long oldForcedEpoch, EpochStart epochStart) {}
+    public record Inputs(
+            ShardRecord shardRecord,
+            String oldWitnessGroup,
+            long oldForcedEpoch,
+            EpochStart epochStart,
+            List<LogChunk> prefetchedChunks) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -223,6 +229,7 @@ public final class Candidacy {
         }
         GapCopy copy = new GapCopy(context, scope, grant, selected, sources, this::recordProgress);
         epochStart.setReplayPosition(copy.cutToReplayPoint());
+        inputs.prefetchedChunks().forEach(copy::appendIfSelected);
         copy.start(this::appendEpochStart, this::fail);
     }
 

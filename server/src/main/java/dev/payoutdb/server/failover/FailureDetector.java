@@ -2,6 +2,7 @@ package dev.payoutdb.server.failover;
 
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.proto.ShardRecord;
@@ -52,6 +53,7 @@ public final class FailureDetector {
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
+    private @Nullable EvidencePrefetch prefetch;
     private long observedEpoch;
     private long observedAtMs;
 
@@ -59,6 +61,7 @@ public final class FailureDetector {
         this.context = context;
         this.host = host;
         survey = new Survey(context, scope);
+        scope.onClose(this::stopPrefetch);
         scope.schedule(0, () -> scope.repeat(POLL_INTERVAL_MS, this::poll));
     }
 
@@ -90,6 +93,7 @@ public final class FailureDetector {
             survey.poll(this::evaluate);
         } else {
             behindEvidence = false;
+            stopPrefetch();
         }
     }
 
@@ -150,10 +154,31 @@ public final class FailureDetector {
                 .filter(status -> status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs))
                 .count();
         if (silentCount < 2) {
+            prefetchIfLikelyDead(statuses, holder);
             return null;
         }
         return PromotionPlan.createAutomatic(
                 isNewCluster ? PromotionCause.NEW_CLUSTER : PromotionCause.AUTOMATIC_FAILOVER);
+    }
+
+    private void prefetchIfLikelyDead(List<WitnessStatus> statuses, EpochGrant holder) {
+        long suspicionMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) / 2;
+        if (prefetch == null
+                && getRank(holder.getNode()) == 0
+                && statuses.stream()
+                                .filter(status -> status.getSilenceMs() >= suspicionMs)
+                                .count()
+                        >= 2) {
+            survey.findHighestLog()
+                    .ifPresent(highest -> prefetch = new EvidencePrefetch(
+                            context, highest.getKey(), highest.getValue().getEndPosition()));
+        }
+    }
+
+    private List<LogChunk> stopPrefetch() {
+        List<LogChunk> chunks = prefetch == null ? List.of() : prefetch.stop();
+        prefetch = null;
+        return chunks;
     }
 
     /**
@@ -209,6 +234,6 @@ public final class FailureDetector {
                         .setLastHeartbeatAtMs(nowMs - silenceMs)
                         .setDetectedAtMs(nowMs))
                 .build();
-        return new Candidacy.Inputs(record, previous.getWitnessGroup(), survey.getForcedEpoch(), start);
+        return new Candidacy.Inputs(record, previous.getWitnessGroup(), survey.getForcedEpoch(), start, stopPrefetch());
     }
 }

@@ -101,8 +101,8 @@ final class GapCopy {
         });
     }
 
-    /** Skips chunks that are not the selected ones, which a node, unlike a sealed witness, may have stored since. */
-    private void appendIfSelected(LogChunk chunk) {
+    /** Skips chunks that are not the selected ones, which a node or a witness that was not sealed yet may have served. */
+    void appendIfSelected(LogChunk chunk) {
         if (chunk.getFirstPosition() == log.getEnd().getPosition() + 1
                 && LogSummaries.contains(
                         selected, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)))) {

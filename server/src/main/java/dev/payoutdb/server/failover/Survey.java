@@ -2,16 +2,19 @@ package dev.payoutdb.server.failover;
 
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.shard.LogSummaries;
 import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** What the coordinators and the witnesses have recently said about the shard. Taking it seals nothing. */
@@ -110,6 +113,14 @@ final class Survey {
                 .filter(observation -> nowMs - observation.askedAtMs() <= MAX_AGE_MS)
                 .map(Observation::status)
                 .toList();
+    }
+
+    /** Returns the witness with the highest log, and that log. */
+    Optional<Map.Entry<String, LogSummary>> findHighestLog() {
+        return observations.entrySet().stream()
+                .map(entry ->
+                        Map.entry(entry.getKey(), entry.getValue().status().getLog()))
+                .max(Map.Entry.comparingByValue(LogSummaries.BY_END));
     }
 
     EpochGrant getHighestPromise() {

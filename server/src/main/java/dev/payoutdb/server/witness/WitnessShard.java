@@ -198,10 +198,10 @@ final class WitnessShard {
         }
     }
 
-    /** Serves a recovery read. Bodies need no fence, because the reader checks each against its witnessed hash. */
+    /** Serves a recovery read. One without a grant needs no fence: its reader checks it against sealed evidence. */
     void read(ChunkRead read, Consumer<ChunkPage> output) {
         boolean isFenced = !read.getGrant().equals(getPromise()) || read.getWitnessIncarnation() != incarnation;
-        if (read.getContent() == ChunkRead.Content.EVIDENCE && isFenced) {
+        if (read.hasGrant() && isFenced) {
             output.accept(ChunkPages.createRefusal(read));
         } else {
             ChunkPages.read(log, read, Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)), output);
