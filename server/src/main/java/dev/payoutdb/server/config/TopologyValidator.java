@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -94,6 +95,12 @@ final class TopologyValidator {
         boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
         check(isHttp && url.getHost() != null, "provider.url", "must be an http or https URL with a host");
         check(url.getUserInfo() == null, "provider.url", "must not contain a credential");
+        boolean isProtected = url.getScheme().equals("https")
+                || new Address(url.getHost().replaceAll("[\\[\\]]", ""), 1).isLoopback();
+        check(
+                isProtected || Objects.equals(provider.allowPlainHttp(), true),
+                "provider.url",
+                "must use https unless its host is loopback. For the simulated provider, set allow_plain_http");
         checkRange("provider.max_payouts_per_request", provider.maxPayoutsPerRequest(), 1, 100_000);
         checkRange("provider.max_requests_per_second", provider.maxRequestsPerSecond(), 0, 1_000_000);
     }

@@ -85,6 +85,7 @@ class TopologyFileTest {
             /settings/failure_timeout_ms    | 50                | settings.failure_timeout_ms: must exceed heartbeat_interval_ms
             /provider                       | null              | provider: is required
             /provider/url                   | "bank.example"    | provider.url: must be an http or https URL
+            /provider/url                   | "http://bank.example" | provider.url: must use https unless its host is loopback
             /processes                      | [null]            | processes[0]: is required
             /processes/0/kind               | "master"          | processes[0].kind: expected one of [node, witness
             /processes/0/zookeeper          | null              | processes[coordinator-east].zookeeper: is required
