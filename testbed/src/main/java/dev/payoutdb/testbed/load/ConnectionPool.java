@@ -41,10 +41,13 @@ final class ConnectionPool {
 
     private final FixedChannelPool pool;
     private final Worker worker;
+    private final long deadlineMicros;
 
     /** A connection is closed after {@code timeout} without traffic, which also fails its request. */
     ConnectionPool(Worker worker, URI url, SslContext sslContext, int maxConnections, Duration timeout) {
         this.worker = worker;
+        this.deadlineMicros =
+                TimeUnit.MILLISECONDS.toMicros(ACQUIRE_TIMEOUT_MS + CONNECT_TIMEOUT_MS + 2 * timeout.toMillis());
         boolean secure = url.getScheme().equals("https");
         int defaultPort = secure ? 443 : 80;
         int port = url.getPort() >= 0 ? url.getPort() : defaultPort;
@@ -79,7 +82,8 @@ final class ConnectionPool {
 
     /** Writes the request {@code head} and {@code body}. Calls {@code callback} once, later, on the event loop. */
     @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
-    void send(String head, byte[] body, Consumer<Reply> callback) {
+    void send(String head, byte[] body, Consumer<Reply> onReply) {
+        DeadlineCallback callback = new DeadlineCallback(onReply);
         Future<Channel> acquired = pool.acquire();
         acquired.addListener(_ -> {
             if (!acquired.isSuccess()) {
@@ -88,11 +92,37 @@ final class ConnectionPool {
             }
             Channel channel = acquired.getNow();
             ReplyHandler handler = channel.pipeline().get(ReplyHandler.class);
+            if (handler == null || !channel.isActive()) {
+                pool.release(channel);
+                worker.execute(() -> callback.accept(Reply.NONE));
+                return;
+            }
             handler.callback = callback;
             ByteBuf request = channel.alloc().ioBuffer(head.length() + body.length);
             ByteBufUtil.writeAscii(request, head);
             channel.writeAndFlush(request.writeBytes(body)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         });
+    }
+
+    /** Ends a request exactly once, at the latest when the pool's and the connection's timeouts must both have passed. */
+    private final class DeadlineCallback implements Consumer<Reply> {
+        private final Consumer<Reply> onReply;
+        private final Future<?> deadline;
+        private boolean finished;
+
+        DeadlineCallback(Consumer<Reply> onReply) {
+            this.onReply = onReply;
+            deadline = worker.scheduleCancellable(deadlineMicros, () -> accept(Reply.NONE));
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            if (!finished) {
+                finished = true;
+                deadline.cancel(false);
+                onReply.accept(reply);
+            }
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed close or release leaves nothing to undo.

@@ -12,6 +12,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,8 +62,12 @@ final class Worker implements AutoCloseable {
 
     void schedule(long delayMicros, Runnable task) {
         if (!loop.isShuttingDown()) {
-            var _ = loop.schedule(() -> runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
+            var _ = scheduleCancellable(delayMicros, task);
         }
+    }
+
+    Future<?> scheduleCancellable(long delayMicros, Runnable task) {
+        return loop.schedule(() -> runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
     }
 
     void runGuarded(Runnable task) {
