@@ -102,7 +102,7 @@ public final class ComparisonCommand implements Callable<Integer> {
                 LoadGenerator generator = new LoadGenerator(
                         deployment.getEndpoints(),
                         new History(new KeySpace(1, 0)),
-                        new LoadGenerator.Options(4, 1024))) {
+                        new LoadGenerator.Options(4, 4096))) {
             isPassed = runWorkloads(deployment, generator);
         }
         if (!isPassed) {

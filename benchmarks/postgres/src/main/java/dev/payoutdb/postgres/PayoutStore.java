@@ -14,8 +14,10 @@ import io.vertx.sqlclient.Tuple;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class PayoutStore {
     private final Vertx vertx;
     private final SqlClient primary;
     private final long groupIntervalMs;
+    private final Set<String> openGroupKeys = new HashSet<>();
     private List<PayoutRequest> openGroup = new ArrayList<>();
     private Promise<Map<String, Payout>> openGroupResult = Promise.promise();
 
@@ -77,11 +80,16 @@ final class PayoutStore {
     private Future<Map<String, Payout>> addToGroup(PayoutRequest request) {
         if (openGroup.isEmpty()) {
             openGroupResult = Promise.promise();
+            openGroupKeys.clear();
             vertx.setTimer(groupIntervalMs, _ -> {
                 List<PayoutRequest> group = openGroup;
                 openGroup = new ArrayList<>();
                 createPayouts(group).onComplete(openGroupResult);
             });
+        }
+        if (!openGroupKeys.add(request.getIdempotencyKey())) {
+            // A replay or a conflict follows the transaction that creates its key.
+            return openGroupResult.future().compose(_ -> insertPayout(request));
         }
         openGroup.add(request);
         return openGroupResult.future();
