@@ -9,6 +9,8 @@ public enum Setting {
     CANDIDATE_BACKOFF_MS(1_000),
     /** The least time between two group commits of a primary. */
     GROUP_COMMIT_INTERVAL_MS(3),
+    /** The least time between two sends of a busy router loop's reads, or of its writes to one shard. */
+    ROUTER_BATCH_INTERVAL_MS(1),
     /** The least time between two fetches of a follower that has caught up. */
     FETCH_INTERVAL_MS(25),
     /** The size at which a message of log chunks, snapshot rows or receipts is closed. */

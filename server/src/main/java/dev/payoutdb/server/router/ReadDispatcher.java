@@ -60,6 +60,7 @@ final class ReadDispatcher {
 
     private final Environment environment;
     private final EventLoop loop;
+    private final SendTimer sendTimer;
     private final NodeDirectory directory;
     private final ReplicaSelector selector;
     private final ReadCache cache;
@@ -79,6 +80,8 @@ final class ReadDispatcher {
     ReadDispatcher(Environment environment, NodeDirectory directory) {
         this.environment = environment;
         this.loop = environment.loop();
+        this.sendTimer =
+                new SendTimer(loop, environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS), this::sendBatches);
         this.directory = directory;
         this.selector = new ReplicaSelector(directory, environment.random());
         this.cache = new ReadCache(directory);
@@ -144,10 +147,8 @@ final class ReadDispatcher {
             batch = new Batch(node, toPrimary);
             openBatchesByNode.put(node.name, batch);
             unsentBatches.add(batch);
-            if (unsentBatches.size() == 1) {
-                loop.schedule(0, this::sendBatches);
-            }
         }
+        sendTimer.scheduleSend();
         batch.reads.add(read);
         batch.openCount++;
         batch.firstDeadlineMs = Math.min(batch.firstDeadlineMs, read.deadlineMs);

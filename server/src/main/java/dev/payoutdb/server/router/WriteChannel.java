@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.topology.Setting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -51,11 +52,11 @@ final class WriteChannel {
     private final NodeDirectory directory;
     private final int shard;
     private final WriteStage stage;
+    private final SendTimer sendTimer;
     private final ArrayDeque<WriteSequence.Run> queue = new ArrayDeque<>();
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
     private long nextRequestId;
-    private boolean flushScheduled;
     private boolean tickScheduled;
 
     WriteChannel(Environment environment, NodeDirectory directory, int shard, WriteStage stage) {
@@ -64,6 +65,8 @@ final class WriteChannel {
         this.directory = directory;
         this.shard = shard;
         this.stage = stage;
+        this.sendTimer =
+                new SendTimer(loop, environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS), this::sendQueuedRuns);
         this.nextRequestId = environment.createRandomId();
     }
 
@@ -78,12 +81,8 @@ final class WriteChannel {
     }
 
     private void scheduleFlush() {
-        if (!flushScheduled && !queue.isEmpty()) {
-            flushScheduled = true;
-            loop.schedule(0, () -> {
-                flushScheduled = false;
-                sendQueuedRuns();
-            });
+        if (!queue.isEmpty()) {
+            sendTimer.scheduleSend();
         }
     }
 
