@@ -221,10 +221,13 @@
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
       </plugin>
+      <!-- The *Test classes run in one JVM for each 8 processors. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>0.125C</forkCount>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <argLine>${test.jvm.arguments}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
