@@ -294,10 +294,8 @@ public final class LedgerCommand {
         @Mixin
         ReasonOption reason;
 
-        @Option(
-                names = {"-y", "--yes"},
-                description = "Do not ask.")
-        boolean isConfirmed;
+        @Mixin
+        ConfirmationOption confirmation;
 
         @Override
         int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
@@ -312,7 +310,7 @@ public final class LedgerCommand {
                 terminal.printNote(id + " has no unsettled contradictions.");
             } else {
                 terminal.confirm(
-                        isConfirmed,
+                        confirmation.isConfirmed,
                         "This accepts %d contradictions, which payoutdb ledger show %s lists.".formatted(count, id),
                         "yes");
             }
@@ -333,17 +331,15 @@ public final class LedgerCommand {
         @Mixin
         ReasonOption reason;
 
-        @Option(
-                names = {"-y", "--yes"},
-                description = "Do not ask.")
-        boolean isConfirmed;
+        @Mixin
+        ConfirmationOption confirmation;
 
         @Override
         int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
             terminal.printNote(
                     "You state that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request of theirs.");
-            terminal.confirm(isConfirmed, "A false statement can cause a double payment.", "yes");
+            terminal.confirm(confirmation.isConfirmed, "A false statement can cause a double payment.", "yes");
             return BulkAction.run(
                     terminal,
                     json,

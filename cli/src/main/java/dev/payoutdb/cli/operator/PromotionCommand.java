@@ -117,10 +117,8 @@ public abstract class PromotionCommand extends OperatorCommand {
             name = "failover",
             description = "Promote a follower without the primary. Shows the expected gap, and asks first.")
     public static final class FailoverCommand extends PromotionCommand {
-        @Option(
-                names = {"-y", "--yes"},
-                description = "Do not ask.")
-        boolean isConfirmed;
+        @Mixin
+        ConfirmationOption confirmation;
 
         @ArgGroup(exclusive = false)
         @Nullable
@@ -163,11 +161,12 @@ public abstract class PromotionCommand extends OperatorCommand {
                                 gap));
             }
             if (forceOptions == null) {
-                terminal.confirm(isConfirmed, "Payments stop until the gap ledger is signed off.", "yes");
+                terminal.confirm(confirmation.isConfirmed, "Payments stop until the gap ledger is signed off.", "yes");
             } else {
                 terminal.printNote(
                         "A forced failover's ledger is incomplete: acknowledged payouts that never reached the bank are lost without a trace.");
-                terminal.confirm(isConfirmed, "The missing sites must be dead, and not only unreachable.", "force");
+                terminal.confirm(
+                        confirmation.isConfirmed, "The missing sites must be dead, and not only unreachable.", "force");
             }
         }
 

@@ -71,10 +71,8 @@ final class ResolveCommand extends OperatorCommand {
             description = "The file's encoding. Default: ${DEFAULT-VALUE}.")
     Charset charset;
 
-    @Option(
-            names = {"-y", "--yes"},
-            description = "Do not ask.")
-    boolean isConfirmed;
+    @Mixin
+    ConfirmationOption confirmation;
 
     @Mixin
     ReasonOption reason;
@@ -94,7 +92,8 @@ final class ResolveCommand extends OperatorCommand {
             Map<PayoutState, Long> counts = readFile(resolutions);
             long count = counts.values().stream().mapToLong(Long::longValue).sum();
             if (count > 0) {
-                terminal.confirm(isConfirmed, "This closes payouts for good: %s.".formatted(counts), "yes");
+                terminal.confirm(
+                        confirmation.isConfirmed, "This closes payouts for good: %s.".formatted(counts), "yes");
             }
             long failedCount = 0;
             int exitCode = ExitCodes.OK;

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Lists sites, and declares them lost or restored. */
@@ -58,15 +57,13 @@ public final class SiteCommand {
         @Mixin
         ReasonOption reason;
 
-        @Option(
-                names = {"-y", "--yes"},
-                description = "Do not ask.")
-        boolean isConfirmed;
+        @Mixin
+        ConfirmationOption confirmation;
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) throws IOException {
             terminal.confirm(
-                    isConfirmed,
+                    confirmation.isConfirmed,
                     "Until %s is restored, the remaining sites hold the only copy of new payouts.".formatted(site),
                     "yes");
             return printSites(List.of(operator.declareSiteLost(site, reason.text)), terminal, json);

@@ -103,10 +103,6 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         return copy;
     }
 
-    public int getOpenSnapshotCount() {
-        return openSnapshotCount;
-    }
-
     private void revertWrites(List<List<Mutation>> undoEntries) {
         undoEntries.reversed().forEach(this::applyMutations);
     }

@@ -13,14 +13,12 @@ public final class Load {
     private final CompletableFuture<Void> drained;
     private final ScheduledFuture<?> sampling;
     private final long startMicros;
-    private final long endMicros;
 
     Load(LoadGenerator generator, LoadProfile profile, LoadStatistics statistics, List<LoadDriver> drivers) {
         this.generator = generator;
         this.statistics = statistics;
         this.drivers = drivers;
         this.startMicros = generator.getHistory().getTimeMicros();
-        this.endMicros = startMicros + profile.duration.toNanos() / 1000;
         this.sampling = generator.getScheduler().scheduleAtFixedRate(this::closeInterval, 1, 1, TimeUnit.SECONDS);
         this.drained = CompletableFuture.allOf(drivers.stream()
                 .map(driver -> driver.start(startMicros, 1.0 / drivers.size()))
@@ -35,12 +33,6 @@ public final class Load {
     /** Returns the seconds that have been completed. */
     public LoadResult getResult() {
         return statistics.getResult();
-    }
-
-    /** Waits for the end of the profile's duration, and then stops. */
-    public LoadResult awaitEnd() {
-        generator.sleepUntil(endMicros);
-        return stop();
     }
 
     /** Starts no more requests, and waits for those in flight and their retries. */
