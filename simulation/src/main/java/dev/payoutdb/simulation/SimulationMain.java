@@ -3,6 +3,7 @@ package dev.payoutdb.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import dev.payoutdb.simulation.experiments.ExperimentCommand;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.Violation;
 import java.util.concurrent.Callable;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds, or replays one seed with a trace. The exit status is 1 if any seed fails. */
-@Command(name = "simulate", mixinStandardHelpOptions = true, showDefaultValues = true)
+@Command(name = "simulate", subcommands = ExperimentCommand.class, mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class SimulationMain implements Callable<Integer> {
     private static final int MAX_FAILURE_LINE_LENGTH = 600;
 

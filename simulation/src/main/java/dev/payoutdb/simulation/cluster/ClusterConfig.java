@@ -91,6 +91,11 @@ public final class ClusterConfig {
         return this;
     }
 
+    public ClusterConfig setBankLimits(int maxPayoutsPerRequest, int maxRequestsPerSecond) {
+        bankLimits = new BankProvider.Limits(maxPayoutsPerRequest, maxRequestsPerSecond);
+        return this;
+    }
+
     long getMaxBlockingNanos() {
         return maxBlockingMs * Scheduler.NANOS_PER_MS;
     }

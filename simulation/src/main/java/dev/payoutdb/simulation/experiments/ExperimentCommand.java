@@ -1,0 +1,19 @@
+package dev.payoutdb.simulation.experiments;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+@Command(
+        name = "experiment",
+        description = "Measure a trade-off in virtual time. Distributions are printed as median/p99/maximum.",
+        subcommands = {
+            WitnessPlacementExperiment.class,
+            ClaimOverlapExperiment.class,
+            SendTimingExperiment.class,
+            FailureTimeoutExperiment.class,
+            ShardCountExperiment.class
+        },
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT)
+public final class ExperimentCommand {}
