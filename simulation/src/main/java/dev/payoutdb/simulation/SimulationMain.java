@@ -13,7 +13,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds, or replays one seed with a trace. The exit status is 1 if any seed fails. */
-@Command(name = "simulate", subcommands = ExperimentCommand.class, mixinStandardHelpOptions = true, showDefaultValues = true)
+@Command(
+        name = "simulate",
+        subcommands = ExperimentCommand.class,
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true)
 public final class SimulationMain implements Callable<Integer> {
     private static final int MAX_FAILURE_LINE_LENGTH = 600;
 

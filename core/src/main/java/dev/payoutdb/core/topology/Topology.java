@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** The processes of a cluster and its settings, as the protocol sees them. Addresses belong to the transport. */
 public final class Topology {
@@ -14,6 +15,7 @@ public final class Topology {
     private final Map<Setting, Long> settings;
     private final Map<String, ProcessSpec> processes = new LinkedHashMap<>();
     private final List<List<ProcessSpec>> nodesByShard = new ArrayList<>();
+    private final Map<ProcessKind, List<ProcessSpec>> processesByKind;
     private final ShardMap shardMap;
 
     /**
@@ -34,6 +36,8 @@ public final class Topology {
         this.settings = Map.copyOf(settings);
         this.shardMap = new ShardMap(shardWitnessGroups.size());
         processes.forEach(process -> this.processes.put(process.name(), process));
+        this.processesByKind = this.processes.values().stream()
+                .collect(Collectors.groupingBy(ProcessSpec::kind, Collectors.toUnmodifiableList()));
         for (int shard = 0; shard < shardWitnessGroups.size(); shard++) {
             int nodeShard = shard;
             nodesByShard.add(processes.stream()
@@ -73,9 +77,7 @@ public final class Topology {
     }
 
     public List<ProcessSpec> getProcesses(ProcessKind kind) {
-        return processes.values().stream()
-                .filter(process -> process.kind() == kind)
-                .toList();
+        return processesByKind.getOrDefault(kind, List.of());
     }
 
     public List<ProcessSpec> getNodes(int shard) {

@@ -21,10 +21,14 @@ public final class Coordinator {
 
     private final Environment environment;
     private final CoordinationStore store;
+    private final ReadBatcher localReads;
+    private final ReadBatcher quorumReads;
 
     public Coordinator(Environment environment, CoordinationStore store) {
         this.environment = environment;
         this.store = store;
+        localReads = new ReadBatcher(environment.loop(), store, false);
+        quorumReads = new ReadBatcher(environment.loop(), store, true);
     }
 
     /** Starts to receive requests. It is called on the event loop. */
@@ -68,13 +72,13 @@ public final class Coordinator {
     }
 
     private void readCluster(int shard, ReadCluster request, Consumer<CoordinatorReply> replySender) {
-        store.readCluster(request.getThroughQuorumWrite(), cluster -> {
-            CoordinatorReply.Builder reply = cluster.toBuilder();
-            if (!request.getAllShards()) {
-                reply.clearShards();
-                if (cluster.containsShards(shard)) {
-                    reply.putShards(shard, cluster.getShardsOrThrow(shard));
-                }
+        ReadBatcher reads = request.getThroughQuorumWrite() ? quorumReads : localReads;
+        reads.readCluster(cluster -> {
+            CoordinatorReply.Builder reply = CoordinatorReply.newBuilder().addAllLostSites(cluster.getLostSitesList());
+            if (request.getAllShards()) {
+                reply.putAllShards(cluster.getShardsMap());
+            } else if (cluster.containsShards(shard)) {
+                reply.putShards(shard, cluster.getShardsOrThrow(shard));
             }
             replySender.accept(reply.build());
         });

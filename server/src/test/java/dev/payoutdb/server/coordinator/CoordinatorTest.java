@@ -32,6 +32,9 @@ class CoordinatorTest implements Network, EventLoop, CoordinationStore {
 
     private final List<Envelope> replies = new ArrayList<>();
     private final List<Boolean> quorumWriteFlags = new ArrayList<>();
+    private final List<Runnable> heldReads = new ArrayList<>();
+    private final List<Runnable> timers = new ArrayList<>();
+    private boolean holdsReads;
     private Receiver receiver;
     private boolean continuous;
 
@@ -64,6 +67,32 @@ class CoordinatorTest implements Network, EventLoop, CoordinationStore {
         assertThat(replies)
                 .extracting(reply -> reply.getCoordinatorReply().getContinuous())
                 .containsExactly(false, true, true);
+    }
+
+    @Test
+    void requestsDuringReadShareNextRead() {
+        holdsReads = true;
+        for (int shard = 0; shard < 3; shard++) {
+            sendRequest(shard, CoordinatorRequest.newBuilder().setReadCluster(ReadCluster.newBuilder()));
+        }
+        heldReads.getFirst().run();
+        assertThat(replies).extracting(Envelope::getShard).containsExactly(0);
+
+        heldReads.getLast().run();
+        assertThat(replies).extracting(Envelope::getShard).containsExactly(0, 1, 2);
+        assertThat(heldReads).hasSize(2);
+        assertThat(timers).isEmpty();
+    }
+
+    @Test
+    void answersRequestWhenPrecedingReadNeverCompletes() {
+        holdsReads = true;
+        sendRequest(0, CoordinatorRequest.newBuilder().setReadCluster(ReadCluster.newBuilder()));
+        sendRequest(1, CoordinatorRequest.newBuilder().setReadCluster(ReadCluster.newBuilder()));
+        timers.getFirst().run();
+        heldReads.getLast().run();
+
+        assertThat(replies).extracting(Envelope::getShard).containsExactly(1);
     }
 
     @Test
@@ -103,10 +132,15 @@ class CoordinatorTest implements Network, EventLoop, CoordinationStore {
     public void readCluster(boolean throughQuorumWrite, Consumer<CoordinatorReply> onResult) {
         quorumWriteFlags.add(throughQuorumWrite);
         continuous = true;
-        onResult.accept(CoordinatorReply.newBuilder()
+        CoordinatorReply cluster = CoordinatorReply.newBuilder()
                 .putShards(0, RECORD)
                 .putShards(1, RECORD)
-                .build());
+                .build();
+        if (holdsReads) {
+            heldReads.add(() -> onResult.accept(cluster));
+        } else {
+            onResult.accept(cluster);
+        }
     }
 
     @Override
@@ -144,7 +178,8 @@ class CoordinatorTest implements Network, EventLoop, CoordinationStore {
 
     @Override
     public Cancellable schedule(long delayMs, Runnable task) {
-        throw new UnsupportedOperationException();
+        timers.add(task);
+        return () -> timers.remove(task);
     }
 
     @Override

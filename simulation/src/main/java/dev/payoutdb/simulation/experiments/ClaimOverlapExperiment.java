@@ -41,15 +41,21 @@ public final class ClaimOverlapExperiment implements Runnable {
         System.out.printf(
                 Locale.ROOT,
                 "client=%s primaries=%s acknowledgement_ms=%s send_ms=%s records_per_payout=%.2f seed=%d%n",
-                clientSite, primarySite, trial.acknowledgementMs, trial.sendMs,
-                (double) recordCount / trial.getAcknowledgedCount(), seed);
+                clientSite,
+                primarySite,
+                trial.acknowledgementMs,
+                trial.sendMs,
+                (double) recordCount / trial.getAcknowledgedCount(),
+                seed);
     }
 
     /** Sends a key for one account, and a second later for an account on another shard. No fault is injected. */
     private static void reuseKey(int seed) {
         Trial trial = new Trial(new ClusterConfig().setShardCount(SHARD_COUNT), seed);
         PayoutRequest first = trial.clients.createRequest(0, 1);
-        PayoutRequest second = trial.clients.createRequest(2, 1).toBuilder().setIdempotencyKey(first.getIdempotencyKey()).build();
+        PayoutRequest second = trial.clients.createRequest(2, 1).toBuilder()
+                .setIdempotencyKey(first.getIdempotencyKey())
+                .build();
         String result = "no violation";
         try {
             for (PayoutRequest payout : List.of(first, second)) {

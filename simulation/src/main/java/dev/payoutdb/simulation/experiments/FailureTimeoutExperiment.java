@@ -45,7 +45,9 @@ public final class FailureTimeoutExperiment implements Runnable {
         for (Layout layout : layouts) {
             System.out.printf("%s: failovers in %d pauses of %s ms%n", layout, pauseCount, pausesMs);
             for (long timeoutMs : timeoutsMs) {
-                List<Integer> counts = pausesMs.stream().map(pauseMs -> countFailovers(layout, timeoutMs, pauseMs)).toList();
+                List<Integer> counts = pausesMs.stream()
+                        .map(pauseMs -> countFailovers(layout, timeoutMs, pauseMs))
+                        .toList();
                 System.out.printf("timeout_ms=%d %s%n", timeoutMs, counts);
             }
         }

@@ -45,7 +45,8 @@ public final class SendTimingExperiment implements Runnable {
     }
 
     private void crashGateway(int seed) {
-        Trial trial = new Trial(new ClusterConfig().setShardCount(shardCount).setBankLimits(requestSize, requestRate), seed);
+        Trial trial =
+                new Trial(new ClusterConfig().setShardCount(shardCount).setBankLimits(requestSize, requestRate), seed);
         SimulatedCluster cluster = trial.cluster;
         trial.startLoad(Site.EAST, (double) shardCount * payoutsPerShard);
         if (backlogMs > 0) {
@@ -90,7 +91,8 @@ public final class SendTimingExperiment implements Runnable {
         return history.getRecords().stream()
                 .map(record -> record.content().getOutcome())
                 .filter(outcome -> outcome.getDisposition() == BatchOutcome.Disposition.OVERDUE)
-                .map(outcome -> history.getRecord(outcome.getBatchPosition()).content().getBatch())
+                .map(outcome ->
+                        history.getRecord(outcome.getBatchPosition()).content().getBatch())
                 .toList();
     }
 }

@@ -12,7 +12,9 @@ import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "shard-count", description = "Count each kind of process's messages: idle, loaded and while east is lost.")
+@Command(
+        name = "shard-count",
+        description = "Count each kind of process's messages: idle, loaded and while east is lost.")
 public final class ShardCountExperiment implements Runnable {
     @Option(names = "--shards", description = "The number of shards. All share one witness group.")
     int shardCount = 400;
@@ -43,7 +45,10 @@ public final class ShardCountExperiment implements Runnable {
         measurePhase(trial, "east lost, until the last sign-off", () -> trial.awaitEpoch(2));
         System.out.printf(
                 "highest_epoch=%d%n",
-                cluster.getShards().stream().mapToLong(shard -> cluster.getModel(shard).getEpoch()).max().orElseThrow());
+                cluster.getShards().stream()
+                        .mapToLong(shard -> cluster.getModel(shard).getEpoch())
+                        .max()
+                        .orElseThrow());
     }
 
     private void countPacket(Packet packet) {
@@ -65,7 +70,10 @@ public final class ShardCountExperiment implements Runnable {
         System.out.printf("%s: duration_ms=%d%n", name, durationMs);
         trafficByReceiver.forEach((receiver, traffic) -> System.out.printf(
                 "  to %s: senders=%d messages_per_s=%d bytes_per_s=%d max_message_bytes=%d%n",
-                receiver, traffic.peers.size(), traffic.messageCount * 1_000 / durationMs,
-                traffic.byteCount * 1_000 / durationMs, traffic.maxMessageBytes));
+                receiver,
+                traffic.peers.size(),
+                traffic.messageCount * 1_000 / durationMs,
+                traffic.byteCount * 1_000 / durationMs,
+                traffic.maxMessageBytes));
     }
 }

@@ -16,7 +16,9 @@ import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "witness-placement", description = "Compare the witness layouts: latency, availability and loss of east.")
+@Command(
+        name = "witness-placement",
+        description = "Compare the witness layouts: latency, availability and loss of east.")
 public final class WitnessPlacementExperiment implements Runnable {
     private static final int SHARD_COUNT = 4;
     private static final int PAYOUTS_PER_SECOND = 300 * SHARD_COUNT;
@@ -40,7 +42,8 @@ public final class WitnessPlacementExperiment implements Runnable {
         for (boolean oneRegion : List.of(false, true)) {
             for (int seed = 0; seed < seedCount; seed++) {
                 for (Condition condition : Condition.values()) {
-                    printResult(oneRegion, seed, condition + " " + measureLatency(createTrial(oneRegion, seed), condition));
+                    printResult(
+                            oneRegion, seed, condition + " " + measureLatency(createTrial(oneRegion, seed), condition));
                 }
                 printResult(oneRegion, seed, loseEast(createTrial(oneRegion, seed), oneRegion, false));
                 printResult(oneRegion, seed, loseEast(createTrial(oneRegion, seed), oneRegion, true));
@@ -64,9 +67,11 @@ public final class WitnessPlacementExperiment implements Runnable {
             case HEALTHY, WEST_CLIENT -> {}
             case WEST_PRIMARY -> trial.switchToWest();
             case STANDBY_STALLED -> stallWest(cluster);
-            case EAST_WEST_CUT -> cluster.getNetwork().dropPackets(SimulatedCluster.matchPartition(east, cluster.getMachines(Site.WEST)));
+            case EAST_WEST_CUT ->
+                cluster.getNetwork().dropPackets(SimulatedCluster.matchPartition(east, cluster.getMachines(Site.WEST)));
             case THIRD_SITE_LOST -> cluster.getMachines(Site.CENTRAL).forEach(Machine::destroy);
-            case EAST_ISOLATED -> cluster.getNetwork().dropPackets(SimulatedCluster.matchPartition(east, cluster.getOtherMachines(east)));
+            case EAST_ISOLATED ->
+                cluster.getNetwork().dropPackets(SimulatedCluster.matchPartition(east, cluster.getOtherMachines(east)));
         }
         boolean isWestClient = condition == Condition.WEST_CLIENT || condition == Condition.WEST_PRIMARY;
         trial.startLoad(isWestClient ? Site.WEST : Site.EAST, PAYOUTS_PER_SECOND);
@@ -74,12 +79,14 @@ public final class WitnessPlacementExperiment implements Runnable {
         trial.stopLoad();
         cluster.runFor(2_000);
         return "acknowledged=%d/%d acknowledgement_ms=%s send_ms=%s"
-                .formatted(trial.getAcknowledgedCount(), trial.getRequestCount(), trial.acknowledgementMs, trial.sendMs);
+                .formatted(
+                        trial.getAcknowledgedCount(), trial.getRequestCount(), trial.acknowledgementMs, trial.sendMs);
     }
 
     private static PacketFilter stallWest(SimulatedCluster cluster) {
         return cluster.getNetwork()
-                .dropPackets(packet -> packet.isReplication() && cluster.getMachine(packet.destination()).getSite() == Site.WEST);
+                .dropPackets(packet -> packet.isReplication()
+                        && cluster.getMachine(packet.destination()).getSite() == Site.WEST);
     }
 
     /** Destroys east under load, and sorts the acknowledged payouts by what the new primaries list. */
@@ -101,10 +108,14 @@ public final class WitnessPlacementExperiment implements Runnable {
         cluster.runFor(5_000);
         Map<String, String> statusByKey = new HashMap<>();
         for (int shard : cluster.getShards()) {
-            for (StoredPayout payout : ShardListing.read(cluster, trial.operator, shard).orElseThrow().payouts()) {
+            for (StoredPayout payout : ShardListing.read(cluster, trial.operator, shard)
+                    .orElseThrow()
+                    .payouts()) {
                 statusByKey.put(
                         payout.getEvidence().getIdempotencyKey(),
-                        payout.getGapStatus() == GapStatus.GAP_STATUS_UNSPECIFIED ? "PRIMARY" : payout.getGapStatus().name());
+                        payout.getGapStatus() == GapStatus.GAP_STATUS_UNSPECIFIED
+                                ? "PRIMARY"
+                                : payout.getGapStatus().name());
             }
         }
         Map<String, Integer> counts = new TreeMap<>();
