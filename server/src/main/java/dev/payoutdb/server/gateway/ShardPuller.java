@@ -39,6 +39,7 @@ final class ShardPuller {
     private String primary = "";
     private int pipelineDepth = 1;
     private boolean backlog;
+    private long lastAnsweredSequence;
     private long nextPullAtMs;
     private long nextStatusQueryAtMs;
 
@@ -94,8 +95,15 @@ final class ShardPuller {
         }
     }
 
+    /**
+     * A quiet shard is pulled again only once its last batch is written, so that a crash leaves at most one of its
+     * batches unsent. See journal/send-timing.md.
+     */
     boolean isPullDue(long nowMs) {
-        return !primary.isEmpty() && nowMs >= nextPullAtMs && openPulls.size() < pipelineDepth;
+        return !primary.isEmpty()
+                && nowMs >= nextPullAtMs
+                && openPulls.size() < pipelineDepth
+                && (isBusy() || !table.isQueued(lastAnsweredSequence));
     }
 
     /** Returns whether the shard has recently had more payouts than one pull could take. */
@@ -126,6 +134,7 @@ final class ShardPuller {
             return Optional.empty();
         }
         openPulls.remove(pull.getSequence());
+        lastAnsweredSequence = pull.getSequence();
         backlog = handover.getBacklog();
         if (backlog) {
             pipelineDepth = Math.min(MAX_OPEN_PULLS, pipelineDepth * 2);

@@ -55,6 +55,17 @@ class GatewayTest {
     }
 
     @Test
+    void pullsAQuietShardAgainOnlyAfterItsLastBatchIsWritten() {
+        loop.advance(100);
+        fixture.handOver(pull, 7, 0, "a");
+        loop.advance(5);
+        assertThat(fixture.takeSent(Envelope.MessageCase.PULL)).isEmpty();
+        assertThat(getState(1, pull)).isEqualTo(WRITING);
+        loop.advance(5);
+        assertThat(fixture.takeSent(Envelope.MessageCase.PULL)).hasSize(1);
+    }
+
+    @Test
     void neverSendsAQueuedBatchAfterAttestingIt() {
         fixture.handOver(pull, 7, 0, "a");
         assertThat(getState(1, pull)).isEqualTo(ABANDONED);
