@@ -8,7 +8,6 @@ import dev.payoutdb.server.replication.SnapshotLoader;
 import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
 import dev.payoutdb.storage.kv.KeyValueStore;
-import dev.payoutdb.server.state.StateListener;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -37,12 +36,6 @@ final class Follower {
 
     void start() {
         scope.repeat(REPORT_INTERVAL_MS, this::syncAndReport);
-        context.listen(scope, new StateListener() {
-            @Override
-            public void onApplied() {
-                syncAndReport();
-            }
-        });
         fetcher.fetch();
     }
 

@@ -153,12 +153,7 @@ final class Primary implements WitnessRetention {
                 runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
             }
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
-            case FOLLOWER_REPORT -> {
-                followers.receive(peer, envelope.getFollowerReport());
-                if (peer.equals(context.getSuccessors(context.getName()).getFirst())) {
-                    writes.releaseReplies(envelope.getFollowerReport().getDurable().getPosition());
-                }
-            }
+            case FOLLOWER_REPORT -> followers.receive(peer, envelope.getFollowerReport());
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {
                 return isCommitting() && receiveAdminRequest(peer, envelope);

@@ -24,7 +24,6 @@ import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
 import dev.payoutdb.server.state.ShardState;
 import dev.payoutdb.server.state.TokenCheck;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,11 +40,6 @@ public final class WriteHandler {
     private record OpenRequest(String router, Envelope request) {}
 
     private record WriteId(long requestId, String key, LogPoint token, String replaces) {}
-
-    private record HeldReply(long position, long requestNumber, Envelope.Builder reply) {}
-
-    private final ArrayDeque<HeldReply> heldReplies = new ArrayDeque<>();
-    private long standbyPosition;
 
     private final ShardContext context;
     private final CommitLog commitLog;
@@ -226,16 +220,6 @@ public final class WriteHandler {
     }
 
     private void complete(long requestNumber, Envelope.Builder reply) {
-        heldReplies.add(new HeldReply(state.getApplied().getPosition(), requestNumber, reply));
-        releaseReplies(standbyPosition);
-    }
-
-    /** Sends the replies whose commits the standby has fsynced. */
-    public void releaseReplies(long durablePosition) {
-        standbyPosition = Math.max(standbyPosition, durablePosition);
-        while (!heldReplies.isEmpty() && heldReplies.element().position() <= standbyPosition) {
-            HeldReply held = heldReplies.remove();
-            context.send(requireNonNull(openRequests.remove(held.requestNumber())).router(), held.reply());
-        }
+        context.send(requireNonNull(openRequests.remove(requestNumber)).router(), reply);
     }
 }
