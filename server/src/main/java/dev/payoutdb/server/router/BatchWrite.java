@@ -76,7 +76,6 @@ final class BatchWrite {
             }
         }
         sequencesByKey.values().forEach(WriteSequence::submitRun);
-        sequencesByAccount.values().forEach(WriteSequence::submitRun);
     }
 
     private WriteSequence createSequence(WriteStage stage, PendingWrite write) {
@@ -97,18 +96,11 @@ final class BatchWrite {
 
     /** Continues with the payouts of the account of {@code write}, whose claim has ended. */
     void resumeAccount(PendingWrite write) {
-        Runnable heldResult = write.heldResult;
-        write.heldResult = () -> {};
-        heldResult.run();
         getAccountSequence(write).submitRun();
     }
 
     void receiveWriteResult(PendingWrite write, WriteResult result, String nodeName) {
         if (write.finished) {
-            return;
-        }
-        if (write.claimEpoch == 0) {
-            write.heldResult = () -> receiveWriteResult(write, result, nodeName);
             return;
         }
         switch (result.getOutcome()) {

@@ -19,9 +19,6 @@ final class PendingWrite {
 
     boolean finished;
 
-    /** Delivers a write result that arrived before the claim's result. */
-    Runnable heldResult = () -> {};
-
     PendingWrite(BatchWrite owner, int index, PayoutRequest request, ShardMap shardMap) {
         this.owner = owner;
         this.index = index;

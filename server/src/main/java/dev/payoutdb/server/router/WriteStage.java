@@ -17,7 +17,7 @@ enum WriteStage {
     }
 
     boolean isReady(PendingWrite write) {
-        return true;
+        return this == CLAIM || write.claimEpoch != 0;
     }
 
     Envelope.Builder createRequest(List<PendingWrite> writes, long epoch) {
