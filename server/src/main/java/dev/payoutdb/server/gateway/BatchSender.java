@@ -33,9 +33,6 @@ final class BatchSender {
     private static final int MAX_BACKOFF_DOUBLINGS = 5;
     private static final long RATE_WINDOW_MS = 250;
 
-    /** How long a request that is not full waits for more batches. */
-    private static final long LINGER_MS = Long.getLong("payoutdb.linger_ms", 0);
-
     private final Environment environment;
     private final BankProvider provider;
     private final RequestLimiter limiter;
@@ -82,9 +79,7 @@ final class BatchSender {
     }
 
     boolean hasBatches() {
-        return !queue.isEmpty()
-                && (queuedPayoutCount >= provider.getLimits().maxPayoutsPerRequest()
-                        || environment.loop().monotonicMillis() - queue.getFirst().receivedAtMs() >= LINGER_MS);
+        return !queue.isEmpty();
     }
 
     /** Returns whether a request is full, or its oldest batch has waited long enough. */

@@ -18,10 +18,10 @@ import java.util.concurrent.TimeUnit;
 /** Tracks one shard's primary, sends it pulls, and decides when the next one is due. */
 final class ShardPuller {
     /** The least time between two pulls, so that batches are not tiny. */
-    private static final long PULL_INTERVAL_MS = Long.getLong("payoutdb.pull_interval_ms", 25);
+    private static final long PULL_INTERVAL_MS = 25;
 
     private static final long BACKLOG_PULL_INTERVAL_MS = 5;
-    private static final int MAX_OPEN_PULLS = Integer.getInteger("payoutdb.max_open_pulls", 16);
+    private static final int MAX_OPEN_PULLS = 16;
     /** The allowance for a pull's round trip and commit, beyond the primary's hold time. */
     private static final long ANSWER_ALLOWANCE_MS = 300;
 
