@@ -36,6 +36,9 @@ final class ConnectionPool {
 
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final int ACQUIRE_TIMEOUT_MS = 10_000;
+    /** With the longest request timeout, it stays below the 60 s after which a router closes an idle connection. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
+
     private static final int MAX_REPLY_BYTES = 64 << 20;
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
@@ -43,7 +46,7 @@ final class ConnectionPool {
     private final Worker worker;
     private final long deadlineMicros;
 
-    /** A connection is closed after {@code timeout} without traffic, which also fails its request. */
+    /** A request fails, and its connection is closed, after {@code timeout} without traffic. */
     ConnectionPool(Worker worker, URI url, SslContext sslContext, int maxConnections, Duration timeout) {
         this.worker = worker;
         this.deadlineMicros =
@@ -128,6 +131,7 @@ final class ConnectionPool {
     @SuppressWarnings("FutureReturnValueIgnored") // A failed close or release leaves nothing to undo.
     private final class ReplyHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         private @Nullable Consumer<Reply> callback;
+        private long releaseNanos = System.nanoTime();
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
@@ -153,7 +157,9 @@ final class ConnectionPool {
 
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof IdleStateEvent) {
+            // Idle connections stay open, because otherwise every burst pays for new TLS handshakes.
+            if (event instanceof IdleStateEvent
+                    && (callback != null || System.nanoTime() - releaseNanos >= IDLE_TIMEOUT_NANOS)) {
                 context.close();
             }
         }
@@ -167,6 +173,7 @@ final class ConnectionPool {
             Consumer<Reply> finished = callback;
             if (finished != null) {
                 callback = null;
+                releaseNanos = System.nanoTime();
                 pool.release(channel);
                 worker.runGuarded(() -> finished.accept(reply));
             }
