@@ -17,10 +17,6 @@
       <artifactId>payoutdb-server</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.payoutdb</groupId>
-      <artifactId>payoutdb-client</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>

@@ -82,7 +82,7 @@ class ArchitectureTest {
                 .whereLayer("server")
                 .mayOnlyAccessLayers("core", "storage")
                 .whereLayer("testbed")
-                .mayOnlyAccessLayers("core", "storage", "server", "client")
+                .mayOnlyAccessLayers("core", "storage", "server")
                 .whereLayer("cli")
                 .mayNotBeAccessedByAnyLayer()
                 .check(CLASSES);
