@@ -52,6 +52,10 @@ public final class LogModel {
         return payoutsByAccount.getOrDefault(accountId, List.of());
     }
 
+    public Set<String> getAccountIds() {
+        return payoutsByAccount.keySet();
+    }
+
     public @Nullable String findClaim(String idempotencyKey) {
         return claims.get(idempotencyKey);
     }
