@@ -6,6 +6,7 @@ import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.load.LoadGenerator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +37,7 @@ final class DataLoss {
 
         int standby = IntStream.range(1, PostgresCluster.SERVER_COUNT)
                 .boxed()
-                .max(java.util.Comparator.comparing(
+                .max(Comparator.comparingLong(
                         server -> Long.parseLong(cluster.runSql(server, "SELECT pg_last_wal_receive_lsn() - '0/0'"))))
                 .orElseThrow();
         cluster.runSql(standby, "SELECT pg_promote()");
