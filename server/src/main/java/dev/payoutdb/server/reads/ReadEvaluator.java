@@ -152,7 +152,8 @@ final class ReadEvaluator {
                     .setCurrentEpoch(state.getApplied().getEpoch())
                     .setCurrentPosition(currentPosition);
         }
-        if (query.getKind() == ReadQuery.Kind.CLAIM && !state.areClaimsComplete()) {
+        // Until a forced ledger has read the receipts and rebuilt the claims, an absent payout may well have been paid.
+        if (!state.areClaimsComplete()) {
             return result.setStatus(ReadResult.Status.UNAVAILABLE);
         }
         if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {
