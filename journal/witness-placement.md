@@ -10,7 +10,8 @@ chose three sites by argument. This entry measures what that costs, and what the
 `tools/simulate experiment witness-placement`: the production code in virtual time, with 4 shards, 1,200 single payouts a
 second for 5 s (Poisson arrivals, new keys, 5% on hot accounts), and three seeds. The site delays are exact (east to west
 70 ms, east to central 12 ms, west to central 60 ms). An fsync takes up to 2 ms, and one in a hundred ten times as long.
-Computation takes no time, so these are the protocol's latencies, without any machine's noise.
+Computation takes no time, so these are the protocol's latencies, without any machine's noise. They were not confirmed
+on real processes.
 
 Both witness layouts are supported configurations. Waiting for the standby is commit `b3c7495`, reverted by the next one.
 It holds each reply until the standby has reported an fsync of that commit, and the standby reports after every fetch.

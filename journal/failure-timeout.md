@@ -1,0 +1,75 @@
+# The failure timeout, against false failovers
+
+## Problem
+
+Detection is about half of the 3 s from a primary's death to paying again, so every 100 ms of `failure_timeout_ms` counts.
+But no pause under 1 s may start a failover. A false one loses no payout; it costs a failover's delay, and leaves the
+primary in the other region, where [acknowledgements take four times as long](witness-placement.md).
+
+## Simulation
+
+`tools/simulate experiment failure-timeout` runs the production code in virtual time, and pauses the primary at a random
+phase of its heartbeat, under 30 payouts a second. Failovers in 20 pauses, for a primary in east / in west:
+
+| Timeout, ms | Pause of 200 or 400 ms | 600 | 800 | 999 | 1,200 | 1,500 | 2,000 |
+|---|---|---|---|---|---|---|---|
+| 600 | 0 | 3 / 11 | 20 | 20 | 20 | 20 | 20 |
+| 800 | 0 | 0 | 16 / 16 | 20 | 20 | 20 | 20 |
+| 1,000 | 0 | 0 | 0 | 17 / 15 | 20 | 20 | 20 |
+| 1,200 | 0 | 0 | 0 | 0 | 16 / 17 | 20 | 20 |
+| 1,400 | 0 | 0 | 0 | 0 | 0 | 20 | 20 |
+| 1,600 and 1,800 | 0 | 0 | 0 | 0 | 0 | 0 | 20 |
+| 2,000 | 0 | 0 | 0 | 0 | 0 | 0 | 16 / 17 |
+
+Near the boundary, with pauses of 999 ms (`--pauses 999 --count 200`, and `--whole-site --count 100`):
+
+| Case | Pauses | 1,050 ms | 1,100 | 1,150, 1,200 and 1,300 |
+|---|---|---|---|---|
+| East | 200 | 48 | 2 | 0 |
+| West | 200 | 66 | 1 | 0 |
+| East, third site lost | 200 | 34 | 0 | 0 |
+| West, third site lost | 200 | 32 | 0 | 0 |
+| All of east paused | 100 | not run | 1 | 0 |
+| All of west paused | 100 | not run | 0 | 0 |
+
+So the protocol's floor is **1,150 ms**: the pause, up to 100 ms since the last heartbeat, and the time to report the next.
+The guess that a west primary needs 60 ms more, for its longer round trip, was wrong. Its heartbeat is more often in flight
+when it pauses, and then completes as soon as it wakes.
+
+## Real processes
+
+One shard with TLS, fsync and the site delays, under `bench load` with 5,000 reads a second. The primary got SIGSTOP for
+990 ms, 24 times in each region. After each failover it was switched back, and left for 32 s so that no damping applied.
+Other work kept the 32 cores oversubscribed throughout, so this is a starved machine and not a controlled comparison.
+
+| Timeout, ms | Payouts a second | Load average | Failovers in east | In west |
+|---|---|---|---|---|
+| 1,200 | 300 | 52 to 85 | 1, at a pause that really lasted 1,088 ms | 0 |
+| 1,200 | 3,000 | 53 to 112 | 1 | 1 |
+| 1,300 | 3,000 | 73 to 112 | 0 | 1 |
+| 1,400 | 3,000 | 67 to 144 | 1 | 1 |
+
+The load ended before the last west pauses of each run, and in the second and fourth rows before most of them. The first three
+runs have no history check, because the generator of that commit never finished.
+The fourth passed it, for 541,462 payouts. That cluster was overloaded: its median acknowledgement took 449 ms, and the
+generator dropped requests.
+
+The simulation leaves out what decides this: a woken primary has to be scheduled, and finds a second of requests in its sockets.
+Which of the two caused the failovers was not separated.
+
+## Decision
+
+The default stays **1,400 ms**. The simulation alone would have chosen 1,200 ms, which failed on real processes, and so did
+1,300 ms. There is no margin to spend.
+
+**On a machine that is oversubscribed about four times, 1,400 ms did not keep the promise either**: 2 of 48 pauses failed
+over. The margin is 250 ms of further delay after the pause. Where processors are shared, raise the timeout. The same check on an
+idle machine has not been run.
+Not tried: a heartbeat every 50 ms, which should lower the floor by 50 ms and doubles the witnesses' idle messages.
+
+## Damping
+
+A timeout that is right for one failover can be wrong for the next, because a new primary does its heaviest work just after
+its promotion. On two starved cores, one shard went through five epochs in 14 s. `FailureDetector` therefore multiplies the
+timeout by one more than the epoch changes that it has seen in the last 30 s, up to four times. The first failover is not slowed. A second
+real death within 30 s is detected after 2.8 s instead of 1.4 s. The runs above avoid the damping, and do not measure it.
