@@ -15,6 +15,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
 import java.net.URLEncoder;
@@ -44,6 +45,12 @@ public final class HttpBankProvider implements BankProvider {
     private static final long PROBE_TIMEOUT_MS = 3_000;
     private static final long REPLENISH_INTERVAL_MS = 100;
     private static final int LOG_PAGE_SIZE = 10_000;
+    /** Keeps a page's receipts within one network message, and the scanner's cache within the heap. */
+    private static final int MAX_LOG_PAGE_BYTES = 12 << 20;
+    /** A page of this size is small enough also when every payout has the maximum size. */
+    private static final int SMALL_LOG_PAGE_SIZE = 1_000;
+
+    private static final int UNLIMITED_BYTES = Integer.MAX_VALUE;
     private static final int WORKER_THREAD_COUNT = 4;
     /** Bounds the queue of the I/O thread, where a request would age toward its deadline unseen by the gateway. */
     private static final int MAX_UNWRITTEN_REQUESTS = 4;
@@ -73,6 +80,14 @@ public final class HttpBankProvider implements BankProvider {
         }
     }
 
+    private static final class ReplyTooLargeException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        ReplyTooLargeException(int maxReplyBytes) {
+            super("The reply exceeds maxReplyBytes=" + maxReplyBytes, null, false, false);
+        }
+    }
+
     private final BankProviderConfig config;
     private final EventLoop loop;
     private final Vertx vertx;
@@ -81,9 +96,13 @@ public final class HttpBankProvider implements BankProvider {
     private final List<Long> timerIds = new ArrayList<>();
     private final AtomicInteger unwrittenRequestCount = new AtomicInteger();
     private volatile Limits limits;
+    /** Whether the last page of the log showed receipts so large that the next page must be a small one. */
+    private volatile boolean hasLargeReceipts;
     /** Whether the last probe was answered, with credentials that the provider accepted. */
     private volatile boolean healthy;
-    /** The size that the provider stated, or half of one that got a 413. Guarded by this. */
+    /** The size that the provider last stated. Guarded by this. */
+    private int statedRequestSize = Integer.MAX_VALUE;
+    /** Half of a size that got a 413 although it was within the stated one, as under a byte limit. Guarded by this. */
     private int inferredRequestSize = Integer.MAX_VALUE;
 
     private boolean probing;
@@ -149,12 +168,13 @@ public final class HttpBankProvider implements BankProvider {
                         options,
                         () -> ProviderJson.encodeSubmission(bodies),
                         () -> System.nanoTime() - systemDeadlineNanos < 0,
-                        SUBMIT_TIMEOUT_MS)
+                        SUBMIT_TIMEOUT_MS,
+                        UNLIMITED_BYTES)
                 .compose(reply -> {
                     if (reply.status() == STATUS_TOO_LARGE) {
-                        updateLimits(reply, bodies.size() / 2);
+                        updateLimits(reply, bodies.size());
                     } else if (reply.status() == STATUS_THROTTLED) {
-                        updateLimits(reply, Integer.MAX_VALUE);
+                        updateLimits(reply, 0);
                     }
                     return decodeReply(reply, "receipts");
                 })
@@ -173,14 +193,43 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         RequestOptions options = createOptions(HttpMethod.POST, "/v1/receipts/lookup");
-        read(options, () -> ProviderJson.encodeLookup(idempotencyKeys), "receipts", onResult);
+        deliverRead(
+                exchange(
+                        options,
+                        () -> ProviderJson.encodeLookup(idempotencyKeys),
+                        () -> true,
+                        READ_TIMEOUT_MS,
+                        UNLIMITED_BYTES),
+                "receipts",
+                onResult);
     }
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-        String path = "/v1/receipts?limit=" + LOG_PAGE_SIZE
+        Future<Reply> reply = hasLargeReceipts
+                ? fetchSmallLogPage(cursor)
+                : fetchLogPage(cursor, LOG_PAGE_SIZE, MAX_LOG_PAGE_BYTES)
+                        .recover(error -> error instanceof ReplyTooLargeException
+                                ? fetchSmallLogPage(cursor)
+                                : Future.failedFuture(error));
+        deliverRead(reply, "data", onResult);
+    }
+
+    private Future<Reply> fetchSmallLogPage(String cursor) {
+        hasLargeReceipts = true;
+        return fetchLogPage(cursor, SMALL_LOG_PAGE_SIZE, UNLIMITED_BYTES).map(reply -> {
+            if (reply.status() == STATUS_OK) {
+                hasLargeReceipts = reply.body().length() > MAX_LOG_PAGE_BYTES / (LOG_PAGE_SIZE / SMALL_LOG_PAGE_SIZE);
+            }
+            return reply;
+        });
+    }
+
+    private Future<Reply> fetchLogPage(String cursor, int pageSize, int maxReplyBytes) {
+        String path = "/v1/receipts?limit=" + pageSize
                 + (cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
-        read(createOptions(HttpMethod.GET, path), () -> new byte[0], "data", onResult);
+        return exchange(
+                createOptions(HttpMethod.GET, path), () -> new byte[0], () -> true, READ_TIMEOUT_MS, maxReplyBytes);
     }
 
     @Override
@@ -192,10 +241,9 @@ public final class HttpBankProvider implements BankProvider {
         vertx.close().toCompletionStage().toCompletableFuture().join();
     }
 
-    private void read(
-            RequestOptions options, Callable<byte[]> encodeBody, String listField, Consumer<ReadResult> onResult) {
+    private void deliverRead(Future<Reply> pendingReply, String listField, Consumer<ReadResult> onResult) {
         deliver(
-                exchange(options, encodeBody, () -> true, READ_TIMEOUT_MS)
+                pendingReply
                         .compose(reply -> decodeReply(reply, listField))
                         .otherwise(error -> new ReadResult.Failed(error.toString())),
                 onResult);
@@ -222,14 +270,18 @@ public final class HttpBankProvider implements BankProvider {
         }
         probing = true;
         Future<Reply> _ = exchange(
-                        createOptions(HttpMethod.GET, "/v1/limits"), () -> new byte[0], () -> true, PROBE_TIMEOUT_MS)
+                        createOptions(HttpMethod.GET, "/v1/limits"),
+                        () -> new byte[0],
+                        () -> true,
+                        PROBE_TIMEOUT_MS,
+                        UNLIMITED_BYTES)
                 .onComplete(result -> {
                     probing = false;
                     int status = result.succeeded() ? result.result().status() : 0;
                     // The endpoint is optional, so a 404 also shows that the provider is up.
                     boolean answered = status != 0 && status != 401 && status != 403 && status < 500;
                     if (status == STATUS_OK) {
-                        updateLimits(result.result(), Integer.MAX_VALUE);
+                        updateLimits(result.result(), 0);
                     }
                     if (!answered) {
                         logProbeFailure(
@@ -248,16 +300,18 @@ public final class HttpBankProvider implements BankProvider {
         lastProbeFailure = reason;
     }
 
-    /** Adopts the limits in the headers of {@code reply}, or {@code maxRequestSize} if it states no size. */
-    private synchronized void updateLimits(Reply reply, int maxRequestSize) {
+    /** Adopts the limits in the headers of {@code reply}. {@code rejectedSize} is the size that got a 413, or 0. */
+    private synchronized void updateLimits(Reply reply, int rejectedSize) {
         Limits configured = config.limits();
-        int statedRequestSize = reply.getIntHeader("Max-Payouts-Per-Request");
-        inferredRequestSize =
-                statedRequestSize > 0 ? statedRequestSize : Math.clamp(maxRequestSize, 1, inferredRequestSize);
+        int headerSize = reply.getIntHeader("Max-Payouts-Per-Request");
+        statedRequestSize = headerSize > 0 ? headerSize : statedRequestSize;
+        if (rejectedSize > 0 && rejectedSize <= statedRequestSize) {
+            inferredRequestSize = Math.clamp(rejectedSize / 2, 1, inferredRequestSize);
+        }
         int statedRate = reply.getIntHeader("Max-Requests-Per-Second");
         int configuredRate = configured.maxRequestsPerSecond();
         limits = new Limits(
-                Math.min(configured.maxPayoutsPerRequest(), inferredRequestSize),
+                Math.min(configured.maxPayoutsPerRequest(), Math.min(statedRequestSize, inferredRequestSize)),
                 statedRate == 0 || configuredRate == 0
                         ? Math.max(statedRate, configuredRate)
                         : Math.min(statedRate, configuredRate));
@@ -269,7 +323,11 @@ public final class HttpBankProvider implements BankProvider {
      * @param mayWrite checked immediately before the first byte
      */
     private Future<Reply> exchange(
-            RequestOptions options, Callable<byte[]> encodeBody, BooleanSupplier mayWrite, long timeoutMs) {
+            RequestOptions options,
+            Callable<byte[]> encodeBody,
+            BooleanSupplier mayWrite,
+            long timeoutMs,
+            int maxReplyBytes) {
         Optional<HttpClientConnection> acquired = pool.acquire();
         if (acquired.isEmpty()) {
             return Future.failedFuture(new NotWrittenException("No provider connection is idle"));
@@ -293,7 +351,11 @@ public final class HttpBankProvider implements BankProvider {
                     .request(options)
                     .recover(error -> Future.failedFuture(new NotWrittenException(error.toString())))
                     .compose(request -> writeRequest(
-                            request, encodeBody, () -> !reply.future().isComplete() && mayWrite.getAsBoolean(), reply))
+                            request,
+                            encodeBody,
+                            () -> !reply.future().isComplete() && mayWrite.getAsBoolean(),
+                            maxReplyBytes,
+                            reply))
                     .onComplete(result -> {
                         vertx.cancelTimer(timerId);
                         if (result.succeeded()) {
@@ -309,7 +371,11 @@ public final class HttpBankProvider implements BankProvider {
 
     /** Completes {@code reply}, and returns when both directions have ended and the connection can be reused. */
     private static Future<?> writeRequest(
-            HttpClientRequest request, Callable<byte[]> encodeBody, BooleanSupplier mayWrite, Promise<Reply> reply) {
+            HttpClientRequest request,
+            Callable<byte[]> encodeBody,
+            BooleanSupplier mayWrite,
+            int maxReplyBytes,
+            Promise<Reply> reply) {
         // Without a handler, Vert.x also logs the error that fails the response.
         request.exceptionHandler(_ -> {});
         Buffer body;
@@ -329,11 +395,30 @@ public final class HttpBankProvider implements BankProvider {
                         // The status line is the proof. The provider may close the connection right after it.
                         reply.tryComplete(new Reply(STATUS_THROTTLED, response.headers(), Buffer.buffer()));
                     }
-                    return response.body()
+                    return readBody(response, maxReplyBytes)
                             .map(content ->
                                     reply.tryComplete(new Reply(response.statusCode(), response.headers(), content)));
                 })
                 .compose(_ -> written);
+    }
+
+    /** Fails as soon as the body exceeds {@code maxReplyBytes}. The caller then discards the connection. */
+    private static Future<Buffer> readBody(HttpClientResponse response, int maxReplyBytes) {
+        if (maxReplyBytes == UNLIMITED_BYTES) {
+            return response.body();
+        }
+        Promise<Buffer> result = Promise.promise();
+        Buffer content = Buffer.buffer();
+        response.handler(chunk -> {
+            if (chunk.length() > maxReplyBytes - content.length()) {
+                result.tryFail(new ReplyTooLargeException(maxReplyBytes));
+            } else {
+                content.appendBuffer(chunk);
+            }
+        });
+        response.exceptionHandler(result::tryFail);
+        response.endHandler(_ -> result.tryComplete(content));
+        return result.future();
     }
 
     private RequestOptions createOptions(HttpMethod method, String path) {

@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.provider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import dev.payoutdb.core.payout.RequestHash;
@@ -12,6 +13,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
@@ -23,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -191,6 +194,60 @@ class HttpBankProviderTest {
         } finally {
             bank.stop(0);
         }
+    }
+
+    @Test
+    void keepsTheHalvedSizeAfterA413WithinTheStatedSize() throws Exception {
+        HttpServer bank = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        bank.createContext("/", exchange -> {
+            boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
+            exchange.getResponseHeaders().add("Max-Payouts-Per-Request", "1000");
+            exchange.sendResponseHeaders(isSubmission ? 413 : 200, -1);
+            exchange.close();
+        });
+        bank.start();
+        try {
+            adapter.close();
+            adapter = openAdapter(bank.getAddress().getPort(), TOKEN);
+            assertThat(submit(createBodies(8), 10_000)).isInstanceOf(SubmitResult.Unknown.class);
+            await().during(QUIET_PERIOD).until(() -> adapter.getLimits().maxPayoutsPerRequest() == 4);
+        } finally {
+            bank.stop(0);
+        }
+    }
+
+    @Test
+    void readsALogOfLargePayoutsInPagesThatFitAMessage() throws Exception {
+        PayoutRequest.Builder padding = PayoutRequest.newBuilder();
+        for (char suffix = 'a'; suffix <= 'o'; suffix++) {
+            padding.addMetadata(MetadataEntry.newBuilder().setKey("z" + suffix).setValue("x".repeat(500)));
+        }
+        // Concatenated Protobuf messages parse as their merge.
+        ByteString paddingBytes = padding.build().toByteString();
+        List<ByteString> bodies = createBodies(4_500).stream()
+                .map(body -> body.concat(paddingBytes))
+                .toList();
+        for (List<ByteString> batch : Lists.partition(bodies, 500)) {
+            assertThat(submit(batch, 10_000)).isInstanceOf(SubmitResult.Answered.class);
+        }
+
+        List<String> keys = new ArrayList<>();
+        String nextCursor = "";
+        do {
+            String cursor = nextCursor;
+            ReadResult.Page page =
+                    (ReadResult.Page) this.<ReadResult>call(onResult -> adapter.readReceiptLog(cursor, onResult));
+            assertThat(page.receipts().stream()
+                            .mapToInt(Receipt::getSerializedSize)
+                            .sum())
+                    .isLessThan(Network.MAX_MESSAGE_BYTES);
+            page.receipts().forEach(receipt -> keys.add(receipt.getIdempotencyKey()));
+            nextCursor = page.nextCursor();
+        } while (!nextCursor.isEmpty());
+        assertThat(keys)
+                .isEqualTo(IntStream.range(0, 4_500)
+                        .mapToObj(index -> "key-" + index)
+                        .toList());
     }
 
     private static BankProvider openAdapter(int port, String token) {
