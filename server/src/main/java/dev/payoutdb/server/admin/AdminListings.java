@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.state.IndexEntry;
 import dev.payoutdb.server.state.Ledger;
 import dev.payoutdb.server.state.PayoutRules;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
 public final class AdminListings {
     private static final int MAX_PAGE_ROWS = 2_000;
+    private static final int MAX_PAGE_BYTES = Network.MAX_MESSAGE_BYTES / 4;
 
     private final ShardState state;
 
@@ -70,6 +72,7 @@ public final class AdminListings {
         }
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
         long position = listing.getAfterPosition();
+        long byteCount = 0;
         for (IndexEntry entry : scan(listing, ledger, position, MAX_PAGE_ROWS)) {
             position = entry.position();
             StoredPayout payout = state.getPayout(entry.idempotencyKey());
@@ -78,7 +81,8 @@ public final class AdminListings {
                     : PayoutRules.getEntryPosition(payout, ledger.getEpoch());
             if (listedPosition == position && matches(listing, payout.getState(), payout.getGapStatus())) {
                 reply.addPayouts(payout).addPayoutPositions(position);
-                if (reply.getPayoutsCount() == limit) {
+                byteCount += payout.getSerializedSize();
+                if (reply.getPayoutsCount() == limit || byteCount >= MAX_PAGE_BYTES) {
                     break;
                 }
             }
