@@ -59,7 +59,7 @@ final class ReceiptVerifier {
                     : verifyKnown(receipt, payout, source, forcedEpoch != 0, outcome);
             if (explanation != null) {
                 contradictionCount++;
-                appendContradiction(receipt, source, explanation);
+                appendContradiction(receipt.getIdempotencyKey(), source, explanation);
             }
         }
         if (outcome.getReceiptsCount() > 0) {
@@ -108,8 +108,24 @@ final class ReceiptVerifier {
             // The scan of the provider's log, which sign-off waits for, has the body.
             return receipt.getBody().isEmpty() ? null : settle(receipt, outcome);
         }
-        appender.appendPayout(Protos.parse(PayoutRequest.parser(), receipt.getBody()), receipt.getBody(), forcedEpoch);
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        withholdReplacedPayout(request, receipt);
+        appender.appendPayout(request, receipt.getBody(), forcedEpoch);
         return settle(receipt, outcome);
+    }
+
+    /** A forced failover may have lost the cancellation of the payout that {@code request} replaces. */
+    private void withholdReplacedPayout(PayoutRequest request, Receipt receipt) {
+        StoredPayoutOrBuilder original =
+                request.getReplaces().isEmpty() ? null : state.findPayoutView(request.getReplaces());
+        if (original != null
+                && (original.getState() == PayoutState.PENDING || original.getState() == PayoutState.UNCERTAIN)) {
+            appendContradiction(
+                    request.getReplaces(),
+                    PROVIDER_SOURCE,
+                    "receipt_id=%s is for a replacement of this payout, although the log shows no cancellation. The payout will not be sent."
+                            .formatted(receipt.getReceiptId()));
+        }
     }
 
     private @Nullable String settle(Receipt receipt, BatchOutcome.Builder outcome) {
@@ -128,7 +144,7 @@ final class ReceiptVerifier {
                         .formatted(knownReceiptId, receipt.getReceiptId());
     }
 
-    private void appendContradiction(Receipt receipt, String source, String explanation) {
+    private void appendContradiction(String idempotencyKey, String source, String explanation) {
         List<Ledger> openLedgers = state.getLedgers().getOpen();
         long ledgerEpoch = openLedgers.isEmpty()
                 ? commitLog.getEpoch()
@@ -138,7 +154,7 @@ final class ReceiptVerifier {
                 .setLedgerUpdate(LedgerUpdate.newBuilder()
                         .setLedgerEpoch(ledgerEpoch)
                         .setContradiction(Contradiction.newBuilder()
-                                .setIdempotencyKey(receipt.getIdempotencyKey())
+                                .setIdempotencyKey(idempotencyKey)
                                 .setSource(source)
                                 .setExplanation(explanation))));
     }

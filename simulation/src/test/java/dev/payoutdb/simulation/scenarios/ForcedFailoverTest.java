@@ -57,6 +57,27 @@ class ForcedFailoverTest extends Scenario {
     }
 
     @SeededTest
+    void doesNotSendAPayoutWhoseCancellationAndPaidReplacementLieInTheUnknownRange(long seed) {
+        startWithOneRegion(seed, 1);
+        bank.setFaults(BankFaults.createLostRequests());
+        String key = writeReplicatedUnsentPayout();
+        operator.resolve(awaitState(key, PayoutState.UNCERTAIN), PayoutState.CANCELLED);
+        bank.clearFaults();
+        String accountId = awaitState(key, PayoutState.CANCELLED).getEvidence().getAccountId();
+        PayoutRequest replacement =
+                clients.createRequest(accountId).toBuilder().setReplaces(key).build();
+        awaitReceipts(List.of(write(createSession(), replacement)));
+        loseEast();
+        forceFailover();
+        cluster.runFor(OBSERVATION_MS);
+        operator.settleContradictions(0, getModel().getEpoch());
+        confirmAndSignOff();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(bank.findReceipt(key)).isNull();
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.UNCERTAIN);
+    }
+
+    @SeededTest
     void rebuildsALostClaimBeforeAnotherShardCanTakeItsKey(long seed) {
         startWithOneRegion(seed, 3);
         setBankConnected(false);
