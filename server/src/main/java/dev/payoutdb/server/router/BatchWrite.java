@@ -119,7 +119,7 @@ final class BatchWrite {
                         write,
                         RouterError.create(
                                 ErrorCode.INVALID_REQUEST,
-                                "replaces must name a cancelled payout of the same account that is not yet replaced.",
+                                "replaces must name a cancelled payout of the same account that is not yet replaced, and that replaces no paid payout.",
                                 "replaces"));
             case TOKEN_LOST ->
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));

@@ -103,10 +103,7 @@ final class OutboxTransitions {
             updater.setBatchPosition(payout, 0, stamp);
             return;
         }
-        StoredPayoutOrBuilder original = state.findReplacedPayout(payout.getEvidence());
-        PayoutState next = original != null && original.getState() == PayoutState.PAID
-                ? PayoutState.CANCELLED
-                : PayoutState.PENDING;
+        PayoutState next = state.replacesPaidPayout(payout.getEvidence()) ? PayoutState.CANCELLED : PayoutState.PENDING;
         if (next == payout.getState()) {
             updater.setBatchPosition(payout, 0, stamp);
         } else {

@@ -92,7 +92,7 @@ final class RecordApplier {
         StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
         if (original != null) {
             updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
-            if (original.getState() == PayoutState.PAID) {
+            if (state.replacesPaidPayout(evidence)) {
                 // A late receipt overtook the replacement.
                 payout.setState(PayoutState.CANCELLED);
             }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredBatch;
@@ -139,6 +140,15 @@ public final class ShardState implements StateView {
     @Nullable
     StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {
         return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
+    }
+
+    /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, is paid. */
+    public boolean replacesPaidPayout(PayoutEvidence replacement) {
+        StoredPayoutOrBuilder original = findReplacedPayout(replacement);
+        while (original != null && original.getState() != PayoutState.PAID) {
+            original = findReplacedPayout(original.getEvidence());
+        }
+        return original != null;
     }
 
     public LedgerBook getLedgers() {

@@ -68,6 +68,7 @@ public final class PayoutAppender implements StateListener {
                 && original.hasResolvedBy()
                 && original.getEvidence().getAccountId().equals(request.getAccountId())
                 && original.getReplacedBy().isEmpty()
+                && !state.replacesPaidPayout(original.getEvidence())
                 && !unappliedReplacedKeys.contains(request.getReplaces());
     }
 
