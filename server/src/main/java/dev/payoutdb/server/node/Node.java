@@ -85,7 +85,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
         roleScope = context.createScope();
         logServer = new LogServer(
                 context,
-                peer -> primary == null || primary.mayReload(peer),
+                // Only the primary knows whether a ledger or a region still needs the follower's data.
+                peer -> primary != null && primary.mayReload(peer),
                 () -> primary == null ? 0 : primary.getNodeTrimPosition());
         snapshotServer = new SnapshotServer(context, store);
         reads = new ReadService(environment, shard, context.getState(), this);
@@ -306,10 +307,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     public NodeStatus getStatus() {
+        // A follower can receive an epoch's records from a peer before that epoch's primary announces itself.
+        boolean knowsPrimary = follower == null || follower.getAnnouncement().getEpoch() == getKnownEpoch();
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setRole(getRole())
                 .setEpoch(getKnownEpoch())
-                .setPrimary(findPrimary().orElse(""))
+                .setPrimary(knowsPrimary ? findPrimary().orElse("") : "")
                 .setApplied(context.getState().getApplied())
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
         reads.getStalenessMs().ifPresent(status::setStalenessMs);

@@ -122,9 +122,11 @@ public final class FinalAudit {
         verify(
                 status.hasPrimaryStatus()
                         && status.getPrimaryStatus().getWitnessesList().stream()
-                                .allMatch(witness -> witness.getReadmitted()
-                                        || !cluster.getMachine(witness.getName())
-                                                .isRunning()),
+                                .allMatch(witness -> (witness.getReadmitted()
+                                                && witness.getReachable()
+                                                && cluster.getMachine(witness.getName())
+                                                        .isServingWitness())
+                                        || cluster.getMachine(witness.getName()).isShutDown()),
                 "witness-not-readmitted",
                 "%s",
                 status);

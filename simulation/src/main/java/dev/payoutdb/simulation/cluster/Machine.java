@@ -48,10 +48,12 @@ public final class Machine {
     private int diskGeneration;
 
     private boolean stopping;
+    private boolean restartPending;
     private Cancellable supervisorRestart = () -> {};
     private long lastUncleanStopNanos = -1;
     private @Nullable Router router;
     private @Nullable Node node;
+    private @Nullable Witness witness;
     private Consumer<Runnable> stopAction = Runnable::run;
 
     /** A copy of everything that a machine has made durable. */
@@ -110,8 +112,17 @@ public final class Machine {
         return requireNonNull(node, "The machine has never run a node");
     }
 
+    public boolean isServingWitness() {
+        return isRunning() && witness != null && witness.isServing();
+    }
+
     public boolean isRunning() {
         return !loop.isTerminated();
+    }
+
+    /** Returns whether the process is stopped, and no supervisor is about to restart it. */
+    public boolean isShutDown() {
+        return !isRunning() && !restartPending;
     }
 
     /** Returns when the process last crashed or lost data, or -1. */
@@ -204,6 +215,7 @@ public final class Machine {
     }
 
     private void terminate() {
+        restartPending = false;
         supervisorRestart.cancel();
         loop.terminate();
         store.crash();
@@ -228,7 +240,10 @@ public final class Machine {
                 };
                 node.start();
             }
-            case WITNESS -> new Witness(environment, openObservedJournal()).start();
+            case WITNESS -> {
+                witness = new Witness(environment, openObservedJournal());
+                witness.start();
+            }
             case GATEWAY -> {
                 Gateway gateway = new Gateway(environment, cluster.getBank().connect(spec.name(), loop), store);
                 stopAction = gateway::stop;
@@ -267,6 +282,7 @@ public final class Machine {
         } else {
             throw new Violation("process-exception", spec.name() + " threw " + failure, failure);
         }
+        restartPending = true;
         supervisorRestart = world.scheduler().schedule(world.random().nextLong(MAX_SUPERVISOR_DELAY_MS), this::start);
     }
 }

@@ -60,6 +60,16 @@ final class ObservedLogStore implements LogStore {
         ObservedLog(int shard, ShardLog log) {
             this.shard = shard;
             this.log = log;
+            // Opening the journal made durable whatever an earlier incarnation had left unsynced.
+            for (long position = log.getBase().getPosition() + 1;
+                    position <= log.getEnd().getPosition(); ) {
+                KnownChunk known =
+                        monitor.getHistory(shard).getChunk(Protos.createPoint(log.getEpochAt(position), position));
+                if (!log.areBodiesMissing(position)) {
+                    known.getBodyHolders().add(disk);
+                }
+                position = Protos.getLastPosition(known.getChunk()) + 1;
+            }
         }
 
         @Override

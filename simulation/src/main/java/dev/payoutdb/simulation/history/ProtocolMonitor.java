@@ -176,7 +176,12 @@ public final class ProtocolMonitor {
                 nodeName,
                 point);
         verify(
-                chunk.getChunk().getBodies().isEmpty() || chunk.getBodyHolders().size() >= 2,
+                chunk.getChunk().getBodies().isEmpty()
+                        || chunk.getBodyHolders().stream()
+                                        .map(KnownChunk.DiskId::processName)
+                                        .distinct()
+                                        .count()
+                                >= 2,
                 "commit-without-second-body",
                 "%s commits %s, whose bodies only %s have fsynced",
                 nodeName,

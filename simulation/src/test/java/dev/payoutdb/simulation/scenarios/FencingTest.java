@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -156,6 +157,22 @@ class FencingTest extends Scenario {
                         Result.Failure.class,
                         failure -> assertThat(failure.error().outcomeUnknown()).isTrue());
         readPayout(request.getIdempotencyKey());
+    }
+
+    @SeededTest
+    void neverReportsAnOldPrimaryUnderANewEpoch(long seed) {
+        start(seed, createEagerTrimming().set(Setting.NODE_RETENTION_POSITIONS, 1_000));
+        PacketFilter isolation = isolate(westReplica);
+        writePayouts(3);
+        cluster.runFor(3_000);
+        awaitPromotionAfter(() -> operator.failOver(standby));
+        cluster.runFor(1_000);
+        network.dropPackets(matchTo(westReplica, MessageCase.PRIMARY_ANNOUNCEMENT));
+        isolation.remove();
+        runUntil(
+                "the replica has fetched the new epoch from a peer",
+                () -> westReplica.getNode().getStatus().getEpoch() == 2);
+        assertThat(westReplica.getNode().getStatus().getPrimary()).isIn("", standby.getName());
     }
 
     @SeededTest

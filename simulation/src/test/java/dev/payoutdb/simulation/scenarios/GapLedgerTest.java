@@ -117,6 +117,28 @@ class GapLedgerTest extends Scenario {
     }
 
     @SeededTest
+    void keepsTheLastCopyOfABodyUntilAPrimaryHasSearchedIt(long seed) {
+        start(seed, createEagerTrimming());
+        setBankConnected(false);
+        PacketFilter stall = stallReplication();
+        cluster.runFor(1_000);
+        String key = writePayout();
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::crash);
+        stall.remove();
+        getWitness(Site.EAST).start();
+        awaitGapStatus(key, GapStatus.UNRESOLVED);
+        writePayouts(3);
+        cluster.runFor(3_000);
+        PacketFilter seals = network.dropPackets(packet -> packet.hasKind(MessageCase.SEAL));
+        standby.crash();
+        firstPrimary.start();
+        cluster.runFor(OBSERVATION_MS);
+        seals.remove();
+        awaitGapStatus(key, GapStatus.RECOVERED);
+    }
+
+    @SeededTest
     void doesNotApplyItsOwnUncommittedRecordInPlaceOfALaterEpochs(long seed) {
         start(seed);
         stallReplication();
