@@ -155,7 +155,7 @@ all of east, which was then destroyed. Peers saw silence. Clients got resets fro
 The network is not the limit of the single failover. Applying and reconciling the gap took 8.3 s, in which the standby used
 2.1 cores and served reads. Its shard held 1.15 million payouts. We then profiled one more failover on a full shard, without
 reads, after 14 s of 4,000 payouts a second. It took 6.1 s, of which applying the gap took 3.1 s and reconciling 1.2 s. The
-largest item on the loop, about 1.1 s, was RocksDB's `get` under `PayoutUpdater.insert`: one synchronous read for each entry,
+largest item on the loop, about 1.1 s, was RocksDB's `get` under `PayoutUpdater.insert`: one synchronous read of each entry's account,
 which a benchmark without `--preload` mostly avoids. Reading those rows in parallel during the copy is untried.
 
 Writes were back at 12,000 a second after the last sign-off. Reads were not: west alone, with 80 nodes on 4-core machines
