@@ -43,7 +43,9 @@ class ArchitectureTest {
             .or(nameMatching(".*\\.storage\\.kv\\.Rocks.*"))
             .or(nameMatching(
                     ".*\\.server\\.gateway\\.(HttpBankProvider|WarmConnectionPool|BankProvider(Factory|Config)).*"))
-            .or(nameMatching(".*\\.server\\.coordinator\\.(?!Coordinat).*"));
+            .or(
+                    nameMatching(
+                            ".*\\.server\\.coordinator\\.(Ensemble|ZooKeeper|LocalSessions|LeaderPreference|ContactProof|DurableSnapshotLog).*"));
 
     /** The code that the simulation replays from a seed. A new package is included unless it is listed as an adapter. */
     private static final DescribedPredicate<JavaClass> PROTOCOL = resideInAnyPackage(
