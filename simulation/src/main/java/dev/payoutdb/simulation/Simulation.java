@@ -138,6 +138,12 @@ public final class Simulation {
         cluster.runFor(durationMs);
         faults.stop();
         cluster.healAll();
+        // An orderly stop that a pause or a drain has delayed is still a fault.
+        cluster.runUntil(
+                "every orderly stop ends",
+                STEP_TIMEOUT_MS,
+                () -> cluster.findMachines(Machine::isStopping).isEmpty());
+        cluster.healAll();
     }
 
     /** Lets the cluster regain full redundancy, and then builds up a gap under traffic. Returns the stall. */

@@ -120,6 +120,10 @@ public final class Machine {
         return !loop.isTerminated();
     }
 
+    public boolean isStopping() {
+        return stopping && isRunning();
+    }
+
     /** Returns whether the process is stopped, and no supervisor is about to restart it. */
     public boolean isShutDown() {
         return !isRunning() && !restartPending;

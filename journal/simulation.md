@@ -1,0 +1,98 @@
+# Deterministic simulation
+
+## Problem and design
+
+The promises break only in rare orders of events, which real processes reach too slowly and cannot replay.
+
+- **What the checks trust.** They could have read each node's state, or replayed the log through the production state
+  machine. Either would share its defects. They rebuild the committed log from the log stores and the messages, and
+  interpret it with a separate, smaller model. Only the final comparison of replicas opens a node's state.
+- **Mechanism checks beside outcome checks.** A commit on one witness loses data only after two more faults. Checking the
+  quorum at each commit makes that mutant fail in the first second of any run.
+- **A subset of the faults for each seed.** With all faults in every run, a gateway crash would always excuse an
+  uncertain payout.
+- **Cost.** A seed is about 23 simulated seconds and 65,000 events, and took 0.15 to 0.18 s of CPU on a 32-core AMD EPYC.
+
+## Runs
+
+| Code | Seeds | Result |
+|---|---|---|
+| `f77d0d5` | 1,500 | 3 failures; the one that was traced was a defect of the harness |
+| With replayed packets, link faults and small witnesses | 3,000 | 27 failures: bugs 1 to 3, and the harness |
+| `f801101` | about 11,000 | 11 failures: bugs 6 and 7, and the harness |
+| `6702869` | 102,000 (643 simulated hours, 6.6 billion events) | 19 failures: bugs 8 and 9, and the harness |
+| `1a0b7f0`, with all nine fixes | 22,000 (seeds 78,000 to 99,999) | 1 failure, a defect of the harness; that seed passes since its correction |
+
+A run of 100,000 seeds has not been repeated since bugs 8 and 9 were fixed: `tools/simulate --count 100000`.
+No run showed a second arrival at the bank, a send by a fenced primary, or a read outside its token or budget. Bugs 4, 6
+and 8 could lose or corrupt data.
+
+The last run had 5.3 million payouts, 41,114 promotions with a gap, 3,614 forced failovers, 29,924 completed snapshots,
+2,708 truncated witness tails and 29,683 abandoned batches. The rarest path that it counted, a contradiction after a
+forced failover, was reached by 14 seeds.
+
+## Bugs found
+
+A seed reproduces its bug only on the code of its run. Each test failed before its fix.
+
+| | Seed | Cause | Fix | Test |
+|---|---|---|---|---|
+| 1 | 2162 | Witnesses had trimmed to different bases. The detector saw a log that reached its own, the candidacy selected another, and candidates failed forever. | The selected evidence reaches back as far as any sealed log. | `copiesTheGapFromWitnessesThatHaveTrimmedDifferentAmounts` |
+| 2 | 267 | After a failover, full witnesses could trim only once recovered bodies were committed, and refused to store them. | The primary refuses client writes, and may overfill with the rest. | `completesAFailoverOnFullWitnesses` |
+| 3 | 660 | A duplicate of a write committed after the client was told that it was rejected and not committed. | A write names its epoch, and the primary repeats its last 10,000 rejections. | `neverCommitsADuplicateOfARejectedReplacement` |
+| 4 | Found by reading | Both nodes of a region discarded their state for a snapshot at once, although the witnesses had trimmed on their word. Losing the other region then lost the shard. | A region's most advanced node reloads last. | `keepsOneCopyInARegionWhileItsNodesLoadSnapshots` |
+| 5 | Scripted test | Reachable sources that failed to serve bodies were retried in turn forever, so the ledger was never reconciled. | Reconciliation goes on after two failures in a row. The search continues. | `signsOffAlthoughReachableSourcesKeepFailingToServeBodies` |
+| 6 | 430, 6127 | A repeated first read created a second snapshot under the same ID. The follower joined pages of both, and its state was corrupt. | The server gives each snapshot its own ID. | `neverJoinsThePagesOfTwoSnapshots` |
+| 7 | 2807, 9657 | A witness was reset only after a search for bodies, which needed commits, which needed that witness. | An empty witness is reset at once, and any other after 10 s without a commit. | `resetsAWitnessThatCommitsNeedBeforeItsBodiesAreSearched` |
+| 8 | 21461, 100030 | Without a primary, a node reloaded from a peer, and discarded the last copy of a body or its region's last copy of the log. The fix of bug 4 had missed this path. | Only a primary starts a reload. | `keepsTheLastCopyOfABodyUntilAPrimaryHasSearchedIt` |
+| 9 | 29002 | A follower reported a new epoch with the old primary's name. Routers kept that pair, and refused writes for the whole epoch. | A follower names a primary only for the epoch that it announced. | `neverReportsAnOldPrimaryUnderANewEpoch` |
+
+The first fix of bug 5 went on once every source had failed. With six sources that took 42 s, and its test still failed.
+
+Two limits remain. A region with one reachable node has no copy while that node loads a snapshot. A witness that is reset
+starts at the primary's log base, which after a reload can lie beyond the other region's position; if that happens to
+both surviving witnesses, losing the primary's region needs a forced failover.
+
+## Corrections of the harness
+
+Each was a failure that the design allows, or a wrong observation. No timeout, seed or workload was changed.
+
+| Seed | Defect | Correction |
+|---|---|---|
+| 23, 9 | The model counted a repeated recovered body, and missed the entries of a forced ledger. | Both are modelled. |
+| 1233 | The audit's probe went to a pull of a gateway that had crashed, which is rightly uncertain. | In that case alone, another probe is sent within the same deadline. |
+| 1616 | A corrupted disk came back as an old image, and its detection was taken for a defect. | The mark of corruption belongs to the disk. |
+| 1129 | A second coordinator lost its disk before the first had recovered. | The loss of east counts against the limit. |
+| 1708, 2099 | Small witnesses filled up after a region was lost for good. | The operator declares the region lost, as documented. |
+| 2378, 16878 | A site was destroyed before a wiped witness was readmitted. | The audit now also requires every witness to be readmitted. |
+| 44938 | Bodies that a restart made durable were not counted as a copy. | They are, and the two copies must be on different machines. |
+| 82367 | A paused router carried out an orderly stop after the faults had ended. | The audit begins once all stops have ended. |
+
+One scripted test expected a sealed primary to refuse a write, but that node had rightly won a third epoch. The test now
+stops the coordinators first.
+
+## Mutation check
+
+`tools/check-mutations` on `1a0b7f0`. `tools/mutations.toml` has the edits. At first `abandon-on-query` survived the
+scripted tests and failed only the random seeds, because the next epoch's floor also stopped the late handover. Its test
+now holds that back.
+
+| Removed rule | Failing tests | The first of them |
+|---|---|---|
+| commit-quorum | 82 | FencingTest.doesNotRejoinAnOldEpochWhenASitesWitnessAndCoordinatorBothRollBack, FencingTest.failsOverFromAPrimaryThatCanSendButNotReceive, FencingTest.failsOverFromAPrimaryWhoseDiskIsStuck |
+| seal | 10 | FencingTest.doesNotRejoinAnOldEpochWhenASitesWitnessAndCoordinatorBothRollBack, FencingTest.neitherAcknowledgesNorSendsAfterAPauseAcrossThePromotion, FencingTest.refusesAnOldEpochBeforeTheNewOneHasAppendedAnything |
+| unchanged | 0 | none, as expected |
+| witness-fsync | 10 | ForcedFailoverTest.doesNotResendAPayoutWhoseBatchLiesInTheUnknownRange, ForcedFailoverTest.doesNotRestoreAbandonedRecordsFromANodeThatWasAheadOfTheFork, ForcedFailoverTest.doesNotSendAPayoutWhoseCancellationAndPaidReplacementLieInTheUnknownRange |
+| readmission-log-end | 1 | WitnessQuorumTest.readmitsAWitnessOnlyAfterRefillingItToTheLogEnd |
+| readmission | 6 | FencingTest.letsOneCandidateUseAnEpochThatWasIssuedTwice, FencingTest.relearnsAForgottenSealFromTheCoordinators, WitnessQuorumTest.doesNotCountTheDenialOfAWipedWitness |
+| readmission-incarnation | 1 | WitnessQuorumTest.ignoresAReadmissionThatWasMeantForAnEarlierIncarnation |
+| epoch-adoption | 1 | FencingTest.relearnsAForgottenSealFromTheCoordinators |
+| replay-point-match | 2 | FencingTest.refusesAnOldEpochBeforeTheNewOneHasAppendedAnything, GapLedgerTest.doesNotApplyItsOwnUncommittedRecordInPlaceOfALaterEpochs |
+| gateway-floor | 1 | SendingTest.doesNotAttestASentBatchThatItHasForgotten |
+| sign-off-gate | 16 | FencingTest.refusesAnOldEpochBeforeTheNewOneHasAppendedAnything, FencingTest.takesANewEpochWhenAStalePrimaryReturnsAfterItsSuccessorStopped, ForcedFailoverTest.doesNotResendAPayoutWhoseBatchLiesInTheUnknownRange |
+| abandon-on-query | 1 | SendingTest.neverSendsAHandoverThatArrivesAfterItsBatchWasAttestedUnsent |
+| freshness-confirmation | 1 | ReadConsistencyTest.provesNoFreshnessWhenIsolatedWithItsWitnessAndReplicas |
+| token-epoch | 3 | ForcedFailoverTest.doesNotRestoreAbandonedRecordsFromANodeThatWasAheadOfTheFork, ForcedFailoverTest.reportsExactlyTheTokensAfterTheForkAsLost, ReadConsistencyTest.failsATokenForARecordThatWasNeverCommitted |
+| trim-rule | 3 | GapLedgerTest.keepsEvidenceUntilEachRegionHasTheLog, WitnessQuorumTest.copiesTheGapFromWitnessesThatHaveTrimmedDifferentAmounts, WitnessQuorumTest.keepsOneCopyInARegionWhileItsNodesLoadSnapshots |
+| bodiless-reads | 1 | ReadConsistencyTest.showsNoPayoutWithoutItsBodyWhileFollowersReplayTheGap |
+| no-guessing | 7 | ForcedFailoverTest.doesNotSendAPayoutWhoseCancellationAndPaidReplacementLieInTheUnknownRange, SendingTest.doesNotResendWhenAClientRepeatsAnUncertainPayout, SendingTest.neverCommitsADuplicateOfARejectedReplacement |
