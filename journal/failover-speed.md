@@ -36,7 +36,12 @@ The four changes of the first row were not timed separately. With the parallel c
 and 3.48 s, and 3.33 s without site latency: it is bound by CPU, not by round trips. Copying the gap took 130 to 410 ms
 of that, so the standby now reads it while the failure timeout runs (`EvidencePrefetch`).
 
-- **Wrong guess: RocksDB.** A gap of 50,000 fits one generation and hardly touches the store. In the profile, the event
+With that, and a fixed 80 MiB young generation (207b1df), the copy takes 6 to 12 ms and the failover 3.17, 3.22 and 3.32 s
+(4d37a2b). Those runs alternated with the baseline 888a557, whose three runs gave no figure: they did not end within 75 s.
+
+- **Wrong guess: a new shard stands for a full one.** On separate machines with 1.15 million payouts a shard, the same
+  gap took 10.9 s (`separate-machines.md`). The largest item in the profile was the read of each entry's account.
+- **Wrong guess: RocksDB, on a new shard.** A gap of 50,000 fits one generation and hardly touches the store. In the profile, the event
   loop's time was spread over hash lookups, Protobuf accessors and first-time linkage of lambdas (7%). The collector took
   nearly half as much again: every row survives, and the serial collector copied it at 40 to 80 ms a pause.
 - **Rejected: letting the standby apply the witnesses' bodies while it waits.** That would empty the gap instead of
