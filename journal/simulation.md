@@ -23,7 +23,9 @@ The promises break only in rare orders of events, which real processes reach too
 | `6702869` | 102,000 (643 simulated hours, 6.6 billion events) | 19 failures: bugs 8 and 9, and the harness |
 | `1a0b7f0`, with all nine fixes | 22,000 (seeds 78,000 to 99,999) | 1 failure, a defect of the harness; that seed passes since its correction |
 
-A run of 100,000 seeds has not been repeated since bugs 8 and 9 were fixed: `tools/simulate --count 100000`.
+A run of 100,000 seeds has not been completed since bugs 8 and 9 were fixed. On `6bf7dbb`, three ranges of 33,400 seeds were
+each stopped after 200 s, so their count is unknown. They printed one failure, which is **open**: seed 47035,
+`unresolved-with-body`.
 No run showed a second arrival at the bank, a send by a fenced primary, or a read outside its token or budget. Bugs 4, 6
 and 8 could lose or corrupt data.
 
@@ -70,6 +72,11 @@ Each was a failure that the design allows, or a wrong observation. No timeout, s
 
 One scripted test expected a sealed primary to refuse a write, but that node had rightly won a third epoch. The test now
 stops the coordinators first.
+
+An independent review found one of these corrections weaker than the test it replaced, which is **open**. Since `3cbea77`,
+the loss of east in a forced run records three witnesses whose entries appear never to clear. Every later disk loss or
+corruption in that run then becomes a power cut. The retired witnesses should be left out. The same review found that
+`2be8c4b` drops the cross-run read checks of `bench --resume`; keeping each payout's newest observation would restore them.
 
 ## Mutation check
 
