@@ -94,13 +94,8 @@ final class ConnectionPool {
                 return;
             }
             Channel channel = acquired.getNow();
-            // A channel can close between its acquisition and this listener, and then gets no further event.
-            if (!channel.isActive()) {
-                pool.release(channel);
-                worker.execute(() -> callback.accept(Reply.NONE));
-                return;
-            }
             ReplyHandler handler = channel.pipeline().get(ReplyHandler.class);
+            // A channel can close between its acquisition and this listener, and then gets no further event.
             if (handler == null || !channel.isActive()) {
                 pool.release(channel);
                 worker.execute(() -> callback.accept(Reply.NONE));
