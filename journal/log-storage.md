@@ -14,8 +14,30 @@ buffer, and each group is one write and one fdatasync. The groups that were just
 
 Sharing has a cost: segments are deleted oldest first, so the few chunks that an idle shard retains would keep all that
 the others write later. Deleting from the middle would make a missing file undetectable. Instead, once the journal
-exceeds twice its live bytes plus three segments, each trim copies up to 256 KiB of live chunks out of the oldest
-segment. It uses the same entry as restoring bodies.
+exceeds twice its live bytes plus three segments, live chunks are copied out of the oldest segments, 256 KiB for each
+fsync. A copy uses the same entry as restoring bodies.
+
+### A full witness that stayed full
+
+At first each trim made one such step. A full witness makes its primaries refuse writes, so the trims end, and the
+compaction ended with them. In seed 52770 (3dabdb0) the three journals stayed at 36,410 to 37,459 bytes of a capacity of
+35,191, with 10,300 live bytes. The oldest segment of one had 489 live bytes. **Wrong guess: a detached log,** which only
+one of the three had, and which was empty.
+
+The tiny sizes were not the cause. With the defaults, each idle shard retains 10,000 positions, about 3 MB. Those of 39
+shards are the oldest bytes when the 40th fills the witness during a region's outage. Declaring the region lost is one
+trim, which moved 256 KiB of those 120 MB and freed nothing. `JournalLogStoreTest` has that case at a smaller scale: 40 shards,
+1.2 MiB live in 21 MiB. A restart did not help, and could cause the same state: segments were deleted only after a write,
+so those whose deletion a crash had interrupted stayed.
+
+| Option | Verdict |
+|---|---|
+| Compare the capacity with the live bytes | Rejected. The capacity protects the disk, which also holds the garbage. |
+| A step for each heartbeat | Rejected. It needs a primary, and an idle shard gives 2.5 MiB/s. |
+| A trim or a start begins a pass, and each step's fsync starts the next (`Compactor`) | Chosen |
+
+A pass moves only segments that existed at the last trim. Without that limit it would never end if segment headers were larger
+than segments. The rule of twice the live bytes remains, so a witness can be full when half of its capacity is live.
 
 ## Telling a torn tail from corruption
 

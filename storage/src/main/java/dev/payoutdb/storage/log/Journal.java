@@ -153,6 +153,14 @@ final class Journal {
         }
     }
 
+    void deleteObsoleteSegments() {
+        segments.deleteObsoleteSegments(durableAddress);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
     /** Makes all entries durable and closes the files. Callbacks that have not run yet never run. */
     void close() {
         if (closed) {
@@ -206,7 +214,7 @@ final class Journal {
             groupMemoryBytes -=
                     groupsByAddress.pollFirstEntry().getValue().bytes().limit() + GROUP_OVERHEAD_BYTES;
         }
-        segments.deleteObsoleteSegments(durableAddress);
+        deleteObsoleteSegments();
     }
 
     private void completeSyncRequests() {

@@ -12,20 +12,15 @@ import java.util.TreeMap;
 
 /** A {@link LogStore} on a {@link Disk}. docs/formats.md describes the files. */
 public final class JournalLogStore implements LogStore {
-    /** Bounds the time for which one trim occupies the event loop. */
-    private static final int MAX_MOVED_BYTES_PER_TRIM = 256 << 10;
-
-    private final long segmentBytes;
-    private final SegmentSet segments;
     private final Journal journal;
+    private final Compactor compactor;
     private final JournalShardLog.Context context;
     private final Map<Integer, JournalShardLog> logs = new TreeMap<>();
 
     private JournalLogStore(Disk disk, EventLoop loop, long segmentBytes, SegmentSet segments) {
-        this.segmentBytes = segmentBytes;
-        this.segments = segments;
         this.journal = new Journal(disk, loop, segmentBytes, segments, this::createCheckpoints);
-        this.context = new JournalShardLog.Context(disk, journal, segments, this::compactOldestSegment);
+        this.compactor = new Compactor(journal, segments, segmentBytes, logs.values());
+        this.context = new JournalShardLog.Context(disk, journal, segments, compactor::startPass);
     }
 
     /**
@@ -45,6 +40,7 @@ public final class JournalLogStore implements LogStore {
                 ShardCheckpoint checkpoint = replay.createCheckpoint();
                 store.logs.put(checkpoint.shard(), new JournalShardLog(store.context, checkpoint, replay.buildIndex()));
             }
+            loop.execute(store::resumeReclamation);
             return store;
         } catch (RuntimeException e) {
             segments.close();
@@ -79,22 +75,11 @@ public final class JournalLogStore implements LogStore {
         return logs.values().stream().map(JournalShardLog::createCheckpoint).toList();
     }
 
-    /**
-     * Moves live chunks out of the oldest segment while most of the journal is garbage. Segments are deleted in order,
-     * so a few chunks of an idle shard would otherwise keep all that the other shards write afterwards.
-     */
-    private void compactOldestSegment() {
-        if ((journal.getSizeBytes() - 2 * segments.getLiveBytes()) / 3 <= segmentBytes) {
-            return;
-        }
-        Segment oldest = segments.getOldest();
-        if (oldest.equals(segments.getNewest())) {
-            return;
-        }
-        long addressLimit = segments.getAddressLimit(oldest);
-        long remainingBytes = Math.min(oldest.getLiveBytes(), MAX_MOVED_BYTES_PER_TRIM);
-        for (JournalShardLog log : logs.values()) {
-            remainingBytes -= log.moveChunks(addressLimit, remainingBytes);
+    /** Continues the deletions and the compaction that the end of the previous process may have interrupted. */
+    private void resumeReclamation() {
+        if (!journal.isClosed()) {
+            journal.deleteObsoleteSegments();
+            compactor.startPass();
         }
     }
 }

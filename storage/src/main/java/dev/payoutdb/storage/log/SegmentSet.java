@@ -31,6 +31,16 @@ final class SegmentSet {
         return segmentsByAddress.firstEntry().getValue();
     }
 
+    /** Returns the oldest segment that has live bytes, or the newest if none has. */
+    Segment getOldestLive() {
+        for (Segment segment : segmentsByAddress.values()) {
+            if (segment.getLiveBytes() > 0) {
+                return segment;
+            }
+        }
+        return getNewest();
+    }
+
     Segment getNewest() {
         return segmentsByAddress.lastEntry().getValue();
     }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +88,53 @@ class JournalLogStoreTest {
         disk.losePower(random);
         assertThat(ShardModel.readFrom(JournalLogStore.open(disk, loop, 1_000).getLog(7)))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void oneTrimFreesTheSegmentsThatIdleShardsPin() {
+        LogStore store = JournalLogStore.open(disk, loop, 1 << 20);
+        List<ShardModel> expected = fillBehindIdleShards(store);
+        store.getLog(0).trimThrough(Long.MAX_VALUE);
+        syncStore(store);
+        assertCompacted(store, expected);
+    }
+
+    @Test
+    void resumesCompactionAfterRestart() {
+        LogStore store = JournalLogStore.open(disk, loop, 1 << 20);
+        List<ShardModel> expected = fillBehindIdleShards(store);
+        store.getLog(0).trimThrough(Long.MAX_VALUE);
+        store.close();
+        LogStore reopened = JournalLogStore.open(disk, loop, 1 << 20);
+        loop.runUntilIdle();
+        assertCompacted(reopened, expected);
+    }
+
+    @Test
+    void deletesObsoleteSegmentsAfterRestart() {
+        LogStore store = JournalLogStore.open(disk, loop, 300);
+        for (int i = 0; i < 10; i++) {
+            appendChunk(store.getLog(0), 300);
+        }
+        store.getLog(0).trimThrough(10);
+        store.close();
+        assertThat(disk.listFiles()).hasSizeGreaterThan(5);
+        JournalLogStore.open(disk, loop, 300);
+        loop.runUntilIdle();
+        assertThat(disk.listFiles()).hasSize(1);
+    }
+
+    @Test
+    void endsCompactionWhenSegmentHeadersOutweighTheChunks() {
+        LogStore store = JournalLogStore.open(disk, loop, 1);
+        store.getLog(0).setMetadata(ByteString.copyFrom(new byte[1_000]));
+        for (int i = 0; i < 10; i++) {
+            appendChunk(store.getLog(0), 10);
+        }
+        store.getLog(0).trimThrough(1);
+        for (int stepCount = 0; loop.runStep(); stepCount++) {
+            assertThat(stepCount).isLessThan(1_000);
+        }
     }
 
     @Test
@@ -206,6 +254,32 @@ class JournalLogStoreTest {
                 () -> log.getEpochAt(5));
         invalidCalls.forEach(call -> assertThatThrownBy(call::run).isInstanceOf(IllegalArgumentException.class));
         assertThat(store.getSizeBytes()).isEqualTo(sizeBytes);
+    }
+
+    /** Writes 20 MiB to shard 0, and among them 1.2 MiB to shards 1 to 39. Returns the state of those. */
+    private List<ShardModel> fillBehindIdleShards(LogStore store) {
+        for (int round = 0; round < 20; round++) {
+            for (int shard = 1; shard < 40; shard++) {
+                appendChunk(store.getLog(shard), round == 0 ? 30_000 : 100);
+            }
+            appendChunk(store.getLog(0), 1 << 20);
+        }
+        syncStore(store);
+        assertThat(store.getSizeBytes()).isGreaterThan(20 << 20);
+        return readIdleShards(store);
+    }
+
+    private static List<ShardModel> readIdleShards(LogStore store) {
+        return IntStream.range(1, 40)
+                .mapToObj(shard -> ShardModel.readFrom(store.getLog(shard)))
+                .toList();
+    }
+
+    /** The bound is twice the live bytes plus three segments. */
+    private void assertCompacted(LogStore store, List<ShardModel> expected) {
+        assertThat(store.getSizeBytes()).isLessThan(6 << 20);
+        disk.losePower(random);
+        assertThat(readIdleShards(JournalLogStore.open(disk, loop, 1 << 20))).isEqualTo(expected);
     }
 
     /** Writes 10 chunks, each with its own fsync, into three segments. */
