@@ -230,9 +230,12 @@ The two tests of bug 13 now also block the search for 3 s. With that, the node's
   That breaks I3, and so P1. **42103** ends in the same state, with 95 and 113. Its resets were not traced. Refusing such a
   reset is not enough: a follower reloads only from an active primary, which needs a commit, which needs that witness.
   The candidate could instead take the older evidence from the witness that still has it.
-- **52770.** All three witnesses report 103 to 106% of their capacity for good, with 8 retained positions on that shard.
-  What holds the space was not found.
-- **39659** was not traced.
+- **52770, fixed.** Compaction advanced only with trims, and a full witness gets none ([log-storage.md](log-storage.md#a-full-witness-that-stayed-full)).
+- **39659, a fault of the simulation.** After a forced failover at position 27, east's nodes returned with discarded records up
+  to 56 and 63. `DataLossBudget` compared only positions, and took them for caught up with 31. It then let both nodes of west
+  lose their disks, which left no copy of the shard, so no primary could confirm the fence. The system was right to stay down.
+  The budget now also requires that the node's last record is not discarded, as `docs/simulation.md` had said.
+  With only that change, the seed passes on 3dabdb0.
 
 The run of 100,200 seeds on `e2725ac` had none of these. They were not shown to be older than the fixes of bugs 12 to 14, and
 the fix of bug 12 also raises a log's base.

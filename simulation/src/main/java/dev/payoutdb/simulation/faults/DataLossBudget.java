@@ -2,10 +2,12 @@ package dev.payoutdb.simulation.faults;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.history.ShardHistory;
 import dev.payoutdb.simulation.runtime.Packet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -85,11 +87,13 @@ public final class DataLossBudget {
             return recovery.readmittedShards.size() == cluster.getTopology().getShardCount();
         }
         if (packet.hasKind(MessageCase.FOLLOWER_REPORT)) {
+            ShardHistory history = cluster.getMonitor().getHistory(envelope.getShard());
             if (recovery.targetPosition == NOT_RESTARTED) {
-                recovery.targetPosition =
-                        cluster.getMonitor().getHistory(envelope.getShard()).getCommittedPosition();
+                recovery.targetPosition = history.getCommittedPosition();
             }
-            return envelope.getFollowerReport().getDurable().getPosition() >= recovery.targetPosition;
+            // A node whose records a forced failover discarded has no copy of the shard, whatever its position.
+            LogPoint durable = envelope.getFollowerReport().getDurable();
+            return durable.getPosition() >= recovery.targetPosition && !history.isDiscarded(durable);
         }
         return false;
     }

@@ -16,6 +16,7 @@ import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.faults.DataLossBudget;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
@@ -414,6 +415,33 @@ class ForcedFailoverTest extends Scenario {
         cluster.runFor(1_000);
         assertThat(countPath("fetch.diverged")).isPositive();
         assertError(tryRead(createSession(), key, ZERO_BUDGET), ErrorCode.NOT_FOUND);
+    }
+
+    @SeededTest
+    void countsNodesWithDiscardedRecordsAsLostUntilTheyHaveReloaded(long seed) {
+        startWithOneRegion(seed, 1);
+        DataLossBudget budget = new DataLossBudget(cluster);
+        forceFailoverPastEastsRecords();
+        budget.recordLoss(List.of(firstPrimary));
+        cluster.healAll();
+        stallReplication();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(budget.tryAcquire(List.of(standby))).isFalse();
+        network.removeAllFilters();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(budget.tryAcquire(List.of(standby))).isTrue();
+        confirmAndSignOff();
+    }
+
+    /** Leaves the nodes of east stopped, with discarded records that reach beyond the end of the new log. */
+    private void forceFailoverPastEastsRecords() {
+        network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+        awaitReceipts(writePayouts(20));
+        cluster.runFor(1_000);
+        cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+        network.removeAllFilters();
+        forceFailover();
     }
 
     private void startWithOneRegion(long seed, int shardCount) {
