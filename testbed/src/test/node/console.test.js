@@ -1,54 +1,19 @@
 // Follows the incident that IncidentCases.java stages, from the alert to sign-off, in headless Chromium.
-// Screenshots go to testbed/target/console.
 
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { readFile } from 'node:fs/promises';
-import { after, test } from 'node:test';
-import { chromium } from 'playwright-core';
+import { test } from 'node:test';
+import { defects, dialog, getButton, page, saveScreenshot, signIn } from './browser.js';
 
-const { CHROMIUM, PAYOUTDB_URL, CLIENT_TOKEN, AUDITOR_TOKEN, OPERATOR_TOKEN } = process.env;
+const { PAYOUTDB_URL, CLIENT_TOKEN, AUDITOR_TOKEN, OPERATOR_TOKEN } = process.env;
 const MARKUP_KEY = '<img src=x onerror=alert(1)>';
 
-const browser = await chromium.launch({
-  executablePath: CHROMIUM,
-  args: [
-    '--disable-gpu',
-    '--disable-quic',
-    '--disable-background-networking',
-    '--disable-component-update',
-    '--disable-sync',
-  ],
-});
-after(() => browser.close());
-
-const page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
-const defects = [];
-page.on('pageerror', (error) => defects.push(error.stack));
-page.on('dialog', (dialog) => defects.push(`A script opened a dialog: ${dialog.message()}`));
-page.on(
-  'console',
-  (message) => /Content Security Policy|TrustedHTML/.test(message.text()) && defects.push(message.text()),
-);
-page.on(
-  'request',
-  (request) => request.url().includes(PAYOUTDB_URL) || defects.push(`Outside request: ${request.url()}`),
-);
-
-const dialog = page.getByRole('dialog');
 const entryRows = page.locator('.payouts[aria-busy=false] tbody tr');
-const getButton = (name, scope = page) => scope.getByRole('button', { name, exact: true });
-const saveScreenshot = (name, fullPage = true) =>
-  page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
 
 function waitForTile(label, value) {
   const tile = page.locator('.tile').filter({ has: page.getByText(label, { exact: true }) });
   return tile.locator('.value').getByText(value, { exact: true }).waitFor();
-}
-
-async function signIn(token) {
-  await page.getByLabel('Operator or auditor token').fill(token);
-  await getButton('Sign in').click();
 }
 
 async function search(text) {
@@ -145,18 +110,19 @@ test('resolves an uncertain payout', async () => {
 
 test('offers no sign-off for a blocked ledger, and explains its blockers', async () => {
   // The cluster has no contradiction and no open forced ledger, so the replies are altered to have both.
+  let isForced = true;
   await page.route('**/v1/gap-ledgers?*', async (route) => {
     const json = await (await route.fetch()).json();
     for (const ledger of json.data.filter(({ signed_off }) => !signed_off)) {
-      ledger.sign_off_blockers = ['Settle with withhold_keys.'];
-      ledger.forced = { fence_confirmed_by: null, withheld_accounts: [MARKUP_KEY] };
+      ledger.sign_off_blockers = [isForced ? 'Settle with withhold_keys.' : 'Sources contradict each other.'];
+      if (isForced) ledger.forced = { fence_confirmed_by: null, withheld_accounts: [MARKUP_KEY] };
       ledger.contradiction_count = 1;
       ledger.contradictions = [{ idempotency_key: MARKUP_KEY, source: 'provider', explanation: 'Two receipts.' }];
     }
     await route.fulfill({ json });
   });
   await page.getByText('Review 2 contradictions').waitFor();
-  await page.locator('.notice', { hasText: 'Identify the invalid receipts' }).getByText('--withhold-none').waitFor();
+  await getButton('Withhold keys', page.locator('.notice', { hasText: 'Identify the invalid receipts' })).waitFor();
   await page.locator('.notice', { hasText: 'Review 2 withheld accounts' }).getByText(MARKUP_KEY).first().waitFor();
   assert.equal(await getButton('Sign off').count(), 0);
 
@@ -168,9 +134,22 @@ test('offers no sign-off for a blocked ledger, and explains its blockers', async
 
   await getButton('Settle').click();
   await dialog.getByText(MARKUP_KEY).first().waitFor();
-  await dialog.getByText('--withhold-key KEY').waitFor();
   await dialog.getByLabel('Reason').fill('Reviewed');
+  await getButton('Settle', dialog).click();
+  await dialog.getByRole('alert').getByText('Enter the keys to withhold').waitFor();
+  await dialog.getByLabel('No key needs to be withheld').check();
   await saveScreenshot('contradictions', false);
+  const request = page.waitForRequest('**/settle-contradictions');
+  await getButton('Settle', dialog).click();
+  assert.deepEqual((await request).postDataJSON().withhold_keys, []);
+  await dialog.getByRole('alert').getByText('Only the ledger of a forced failover takes withhold_keys').waitFor();
+  await getButton('Cancel').click();
+
+  isForced = false;
+  await getButton('Confirm fence').waitFor({ state: 'detached' });
+  await getButton('Settle').click();
+  assert.equal(await dialog.getByLabel('Keys to withhold').count(), 0);
+  await dialog.getByLabel('Reason').fill('Reviewed');
   await getButton('Settle', dialog).click();
   await dialog.waitFor({ state: 'detached' });
   await page.unrouteAll({ behavior: 'wait' });

@@ -49,6 +49,17 @@ export function postJson(path, body) {
   return send(path, { method: 'POST', body: JSON.stringify(body) });
 }
 
+/** Posts `action` for each of `ledgers`, with the body `createBody(ledger)`. The error names every failed ledger. */
+export async function postLedgerActions(ledgers, action, createBody) {
+  const results = await Promise.allSettled(
+    ledgers.map((ledger) => postJson(`/v1/gap-ledgers/${ledger.id}/${action}`, createBody(ledger))),
+  );
+  const failures = results.flatMap((result, index) =>
+    result.reason ? [`${ledgers[index].id}: ${result.reason.message}`] : [],
+  );
+  if (failures.length > 0) throw new Error(failures.join('\n'));
+}
+
 /** Yields the pages of a list. */
 export async function* iteratePages(path, parameters) {
   let cursor = null;

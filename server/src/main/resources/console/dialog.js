@@ -17,7 +17,7 @@ export function createTextField(name, label) {
   return html('label', label, html('input', { name, required: true, maxlength: 1000, autocomplete: 'off' }));
 }
 
-/** Asks for `fields` and a reason, and passes the values to `submit`. A failure stays in the dialog. */
+/** Asks for `fields` and a reason, and passes the values and the `FormData` to `submit`. A failure stays in the dialog. */
 export function openActionDialog({ title, description, fields = [], submitLabel, submit }) {
   const errorText = html('p.error', { role: 'alert' });
   const submitButton = html('button.primary', { type: 'submit' }, submitLabel);
@@ -25,7 +25,8 @@ export function openActionDialog({ title, description, fields = [], submitLabel,
     event.preventDefault();
     submitButton.disabled = true;
     try {
-      await submit(Object.fromEntries(new FormData(event.target)));
+      const formData = new FormData(event.target);
+      await submit(Object.fromEntries(formData), formData);
       dialog.close();
     } catch (error) {
       errorText.textContent = error.message;

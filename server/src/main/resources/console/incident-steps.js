@@ -1,39 +1,39 @@
 // What an operator must do about an incident, in order.
 
-import { postJson } from './api.js';
+import { postLedgerActions } from './api.js';
 import { createUserText } from './components.js';
 import { openActionDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatNoun, formatShards, sumBy } from './format.js';
-import { countOpenContradictions, countPayouts, getIncidentLink, getLedgerState } from './incident-model.js';
+import {
+  countOpenContradictions,
+  countPayouts,
+  getIncidentLink,
+  getLedgerState,
+  getWithheldAccounts,
+  needsKeys,
+} from './incident-model.js';
+import { openSettlementDialog } from './settlement-dialog.js';
 import { isOperator, store } from './store.js';
 
-const WITHHOLD_COMMAND = 'payoutdb ledger settle-contradictions ID with --withhold-key KEY or --withhold-none';
-
-/** Creates a button that performs `action` on every one of `ledgers`, and reports each failure. */
-function createLedgerButton(ledgers, action, label, ...description) {
-  async function submit({ reason }) {
-    // The count is the one that the dialog showed, so that a later contradiction is not accepted unseen.
-    const createBody = ({ contradiction_count }) =>
-      action === 'settle-contradictions' ? { reason, contradiction_count } : { reason };
-    const results = await Promise.allSettled(
-      ledgers.map((ledger) => postJson(`/v1/gap-ledgers/${ledger.id}/${action}`, createBody(ledger))),
-    );
-    const failures = results.flatMap((result, index) =>
-      result.reason ? [`${ledgers[index].id}: ${result.reason.message}`] : [],
-    );
-    if (failures.length > 0) throw new Error(failures.join('\n'));
-  }
-  const title = `${label}: ${ledgers.length === 1 ? `ledger ${ledgers[0].id}` : formatNoun(ledgers.length, 'ledger')}`;
-  const openDialog = () => openActionDialog({ title, description, submitLabel: label, submit });
-  return html(
-    'button.primary',
-    { disabled: !isOperator(), title: !isOperator() && 'Needs an operator credential', onclick: openDialog },
-    label,
-  );
+function createOperatorButton(label, onclick) {
+  const title = !isOperator() && 'Needs an operator credential';
+  return html('button.primary', { disabled: !isOperator(), title, onclick }, label);
 }
 
-function* listBlockerSteps(openLedgers) {
+/** Creates a button that performs `action` on every one of `ledgers`. */
+function createLedgerButton(ledgers, action, label, description) {
+  const submit = ({ reason }) => postLedgerActions(ledgers, action, () => ({ reason }));
+  const title = `${label}: ${ledgers.length === 1 ? `ledger ${ledgers[0].id}` : formatNoun(ledgers.length, 'ledger')}`;
+  return createOperatorButton(label, () => openActionDialog({ title, description, submitLabel: label, submit }));
+}
+
+function createSettlementButton(incident, label) {
+  return createOperatorButton(label, () => openSettlementDialog(incident.ledgers));
+}
+
+function* listBlockerSteps(incident) {
+  const openLedgers = incident.ledgers.filter((ledger) => !ledger.signed_off);
   const unfenced = openLedgers.filter((ledger) => ledger.forced && !ledger.forced.fence_confirmed_by);
   if (unfenced.length > 0) {
     const text =
@@ -42,27 +42,19 @@ function* listBlockerSteps(openLedgers) {
     const action = createLedgerButton(unfenced, 'confirm-fence', 'Confirm fence', html('p', text));
     yield { tone: 'danger', title: 'Fence the old gateways', text, action };
   }
-  const withoutKeys = openLedgers.filter((ledger) => ledger.sign_off_blockers.join().includes('withhold_keys'));
+  const withoutKeys = openLedgers.filter(needsKeys);
   if (withoutKeys.length > 0) {
-    const ids = withoutKeys.map((ledger) => ledger.id).join(', ');
-    const text = `Ask the bank which payouts they are for or replace. Then, for ${ids}, run ${WITHHOLD_COMMAND}.`;
-    yield { tone: 'danger', title: 'Identify the invalid receipts', text };
+    const text = 'Ask the bank which payouts they are for or replace, and withhold those keys.';
+    const action = createSettlementButton(incident, 'Withhold keys');
+    yield { tone: 'danger', title: 'Identify the invalid receipts', text, action };
   }
   const contradicted = openLedgers.filter((ledger) => countOpenContradictions(ledger) > 0);
   if (contradicted.length > 0) {
-    const items = contradicted
-      .flatMap((ledger) => ledger.contradictions)
-      .map(({ idempotency_key, source, explanation }) =>
-        html('li', html('strong', createUserText(idempotency_key)), ` (${source}): `, createUserText(explanation)),
-      );
-    const commandHint =
-      contradicted.some((ledger) => ledger.forced) && html('p', `To withhold keys as well, use ${WITHHOLD_COMMAND}.`);
-    const description = [html('ul.contradictions', items), commandHint];
     yield {
       tone: 'danger',
       title: `Review ${formatNoun(sumBy(contradicted, countOpenContradictions), 'contradiction')}`,
       text: 'Sources disagree about these payouts. That blocks sign-off until an operator settles it.',
-      action: createLedgerButton(contradicted, 'settle-contradictions', 'Settle', ...description),
+      action: createSettlementButton(incident, 'Settle'),
     };
   }
   const waiting = openLedgers.filter(
@@ -126,13 +118,15 @@ function* listFollowUpSteps(incident, showEntries) {
     const title = `These shards have ${formatNoun(shardUncertainCount - uncertainCount, 'uncertain payout')} outside this gap`;
     yield { tone: 'warning', title, action: html('a.button', { href: '#/uncertain' }, 'Review') };
   }
-  const withheldAccounts = incident.ledgers.flatMap((ledger) => ledger.forced?.withheld_accounts ?? []);
+  const withheldAccounts = incident.ledgers.flatMap(getWithheldAccounts);
   if (withheldAccounts.length > 0) {
     const text = [
-      'Their payouts become uncertain until payoutdb ledger settle-contradictions --release-account: ',
+      'Their payouts become uncertain until you release them. Ask the owner of the payroll for the keys before each ',
+      'paid replacement in its chain, and withhold those: ',
       withheldAccounts.map((account, index) => [index > 0 && ', ', createUserText(account)]),
     ];
-    yield { tone: 'danger', title: `Review ${formatNoun(withheldAccounts.length, 'withheld account')}`, text };
+    const title = `Review ${formatNoun(withheldAccounts.length, 'withheld account')}`;
+    yield { tone: 'danger', title, text, action: createSettlementButton(incident, 'Release accounts') };
   }
   const mismatchCount = sumBy(incident.ledgers, (ledger) => ledger.comparison?.mismatch_count);
   if (mismatchCount > 0) {
@@ -154,7 +148,7 @@ function* listFollowUpSteps(incident, showEntries) {
 /** Returns the notices of `incident`. `showEntries(filter)` applies a filter to the page's table. */
 export function listSteps(incident, showEntries) {
   const steps = [
-    ...listBlockerSteps(incident.ledgers.filter((ledger) => !ledger.signed_off)),
+    ...listBlockerSteps(incident),
     ...listSignOffSteps(incident),
     ...listOtherIncidentSteps(incident),
     ...listFollowUpSteps(incident, showEntries),

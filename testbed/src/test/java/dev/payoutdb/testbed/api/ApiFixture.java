@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.WitnessLayout;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -31,9 +32,10 @@ final class ApiFixture implements AutoCloseable {
     final ContractClient auditor;
     final ContractClient operator;
 
-    ApiFixture(Path directory) throws IOException {
+    ApiFixture(Path directory, WitnessLayout witnessLayout) throws IOException {
         cluster = LocalCluster.up(new ClusterOptions(directory)
                 .setShardCount(SHARD_COUNT)
+                .setWitnessLayout(witnessLayout)
                 .setManualSignOff(true)
                 .setLatencyEnabled(false)
                 .keepBodiesInPrimarySite()

@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.testbed.cluster.ClusterProcess;
+import dev.payoutdb.testbed.cluster.WitnessLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -32,7 +33,7 @@ class HttpApiIT {
 
     @BeforeAll
     static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        api = new ApiFixture(directory);
+        api = new ApiFixture(directory, WitnessLayout.THREE_SITES);
     }
 
     @AfterAll

@@ -13,7 +13,6 @@ import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -143,12 +142,9 @@ abstract class IncidentCases {
     @Test
     @Order(4)
     void followsTheIncidentToSignOffInTheConsole() throws Exception {
-        Path chromium = NodeProject.findProgram("chromium", "chromium-browser", "google-chrome");
-
-        NodeProject.runScript(
+        NodeProject.runBrowserScript(
                 "test-console",
                 Map.of(
-                        "CHROMIUM", chromium.toString(),
                         "PAYOUTDB_URL", api.client.url(),
                         "CLIENT_TOKEN", api.client.token(),
                         "AUDITOR_TOKEN", api.auditor.token(),

@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,7 @@ final class NodeProject {
     private NodeProject() {}
 
     /** Finds one of {@code names} on the PATH. If there is none, the test is skipped, or fails where CI is set. */
-    static Path findProgram(String... names) {
+    private static Path findProgram(String... names) {
         Optional<Path> program = Splitter.on(File.pathSeparator)
                 .splitToStream(System.getenv("PATH"))
                 .flatMap(directory -> Stream.of(names).map(name -> Path.of(directory, name)))
@@ -38,20 +39,33 @@ final class NodeProject {
         return program.orElseThrow();
     }
 
+    /** Runs {@code script} of package.json, with the path of Chromium in the variable CHROMIUM. */
+    static void runBrowserScript(String script, Map<String, String> environment)
+            throws IOException, InterruptedException {
+        Map<String, String> browserEnvironment = new HashMap<>(environment);
+        browserEnvironment.put(
+                "CHROMIUM",
+                findProgram("chromium", "chromium-browser", "google-chrome").toString());
+        runScript(script, browserEnvironment);
+    }
+
     /** Installs the locked packages if necessary, and runs {@code script} of package.json. */
     static void runScript(String script, Map<String, String> environment) throws IOException, InterruptedException {
         String npm = findProgram("npm").toString();
+        installPackages(npm);
+        run(List.of(npm, "run", "--no-update-notifier", script), environment, Path.of("target", script + ".log"));
+    }
+
+    private static synchronized void installPackages(String npm) throws IOException, InterruptedException {
         Path installedLock = DIRECTORY.resolve("node_modules/.package-lock.json");
         if (installedLock.toFile().lastModified()
                 < DIRECTORY.resolve("package-lock.json").toFile().lastModified()) {
-            run(List.of(npm, "ci", "--ignore-scripts", "--no-audit", "--no-fund"), Map.of());
+            run(List.of(npm, "ci", "--ignore-scripts", "--no-audit", "--no-fund"), Map.of(), Path.of("target/npm.log"));
         }
-        run(List.of(npm, "run", "--no-update-notifier", script), environment);
     }
 
-    private static void run(List<String> command, Map<String, String> environment)
+    private static void run(List<String> command, Map<String, String> environment, Path outputFile)
             throws IOException, InterruptedException {
-        Path outputFile = Path.of("target/npm.log");
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(DIRECTORY.toFile())
                 .redirectErrorStream(true)

@@ -44,6 +44,7 @@ public final class StaticFiles {
             "overview-page.js",
             "payout-dialogs.js",
             "payout-table.js",
+            "settlement-dialog.js",
             "store.js");
 
     private final Map<String, StaticFile> filesByPath = new HashMap<>();

@@ -1,0 +1,41 @@
+// The headless Chromium of the console's tests. Screenshots go to testbed/target/console.
+
+import { after } from 'node:test';
+import { chromium } from 'playwright-core';
+
+const { CHROMIUM, PAYOUTDB_URL } = process.env;
+
+const browser = await chromium.launch({
+  executablePath: CHROMIUM,
+  args: [
+    '--disable-gpu',
+    '--disable-quic',
+    '--disable-background-networking',
+    '--disable-component-update',
+    '--disable-sync',
+  ],
+});
+after(() => browser.close());
+
+export const page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
+export const defects = [];
+page.on('pageerror', (error) => defects.push(error.stack));
+page.on('dialog', (dialog) => defects.push(`A script opened a dialog: ${dialog.message()}`));
+page.on(
+  'console',
+  (message) => /Content Security Policy|TrustedHTML/.test(message.text()) && defects.push(message.text()),
+);
+page.on(
+  'request',
+  (request) => request.url().includes(PAYOUTDB_URL) || defects.push(`Outside request: ${request.url()}`),
+);
+
+export const dialog = page.getByRole('dialog');
+export const getButton = (name, scope = page) => scope.getByRole('button', { name, exact: true });
+export const saveScreenshot = (name, fullPage = true) =>
+  page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
+
+export async function signIn(token) {
+  await page.getByLabel('Operator or auditor token').fill(token);
+  await getButton('Sign in').click();
+}
