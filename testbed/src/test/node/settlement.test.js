@@ -70,4 +70,10 @@ test('signs off, and can still withhold a key', async () => {
   await dialog.waitFor({ state: 'detached' });
 });
 
+test('lists the keys and the account in the action log', async () => {
+  await page.getByRole('link', { name: 'Action log' }).click();
+  await page.getByText('Withheld keys: after-sign-off').first().waitFor();
+  assert.equal(await page.getByText('Released accounts: released-account').count(), 1);
+});
+
 test('had no script error, policy violation or outside request', () => assert.deepEqual(defects, []));

@@ -66,3 +66,5 @@ export function createFacts(pairs) {
 export function createNotice({ tone, title, text, action }) {
   return html(`li.notice.${tone}`, html('div', html('strong', title), text && html('p', text)), action);
 }
+
+export const joinUserTexts = (texts) => texts.map((text, index) => [index > 0 && ', ', createUserText(text)]);

@@ -1,7 +1,7 @@
 // What an operator must do about an incident, in order.
 
 import { postLedgerActions } from './api.js';
-import { createUserText } from './components.js';
+import { joinUserTexts } from './components.js';
 import { openActionDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatNoun, formatShards, sumBy } from './format.js';
@@ -121,9 +121,10 @@ function* listFollowUpSteps(incident, showEntries) {
   const withheldAccounts = incident.ledgers.flatMap(getWithheldAccounts);
   if (withheldAccounts.length > 0) {
     const text = [
-      'Their payouts become uncertain until you release them. Ask the owner of the payroll for the keys before each ',
-      'paid replacement in its chain, and withhold those: ',
-      withheldAccounts.map((account, index) => [index > 0 && ', ', createUserText(account)]),
+      'The payouts of ',
+      joinUserTexts(withheldAccounts),
+      ' become uncertain until the release. Ask the owner of the payroll for the keys before each paid replacement ' +
+        'in its chain, and withhold them.',
     ];
     const title = `Review ${formatNoun(withheldAccounts.length, 'withheld account')}`;
     yield { tone: 'danger', title, text, action: createSettlementButton(incident, 'Release accounts') };

@@ -1,7 +1,15 @@
 // The pages that are one list: incidents, uncertain payouts, search results and operator actions.
 
 import { getAllPages, iteratePages } from './api.js';
-import { createAmounts, createBadge, createCard, createEmptyState, createTable, createUserText } from './components.js';
+import {
+  createAmounts,
+  createBadge,
+  createCard,
+  createEmptyState,
+  createTable,
+  createUserText,
+  joinUserTexts,
+} from './components.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
 import { capitalize, formatCount, formatDateTime, formatLabel, formatShards } from './format.js';
@@ -62,6 +70,13 @@ export function mountSearchPage(container) {
   form.elements[0].focus();
 }
 
+function describeSettlement({ withhold_keys, release_accounts }) {
+  return [
+    withhold_keys && html('div.muted', 'Withheld keys: ', withhold_keys.length > 0 ? joinUserTexts(withhold_keys) : 'none'),
+    release_accounts && html('div.muted', 'Released accounts: ', joinUserTexts(release_accounts)),
+  ];
+}
+
 async function loadActionTable() {
   const list = await getAllPages('/v1/operator-actions', {
     allow_partial: true,
@@ -78,7 +93,7 @@ async function loadActionTable() {
         html('td', action.actor),
         html('td', capitalize(formatLabel(action.action)), action.state && ` as ${action.state}`),
         html('td.code.clipped', createUserText(action.idempotency_key ?? action.ledger_id ?? `shard ${action.shard}`)),
-        html('td.wrapped', createUserText(action.reason)),
+        html('td.wrapped', createUserText(action.reason), describeSettlement(action)),
       ),
     );
   return [

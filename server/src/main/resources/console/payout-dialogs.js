@@ -33,7 +33,7 @@ function listIdentityFacts(payout) {
 
 export function openEvidenceDialog(payout) {
   const { commit, destination, gap, resolution } = payout;
-  const joinUserTexts = (...texts) => texts.map((text) => html('div', createUserText(text)));
+  const createUserLines = (...texts) => texts.map((text) => html('div', createUserText(text)));
   openDialog(
     'Evidence',
     createFacts([
@@ -48,17 +48,17 @@ export function openEvidenceDialog(payout) {
       [
         'Destination',
         destination
-          ? joinUserTexts(destination.holder_name, `${destination.routing_number} ${destination.account_number}`)
+          ? createUserLines(destination.holder_name, `${destination.routing_number} ${destination.account_number}`)
           : 'unknown',
       ],
       ['Reference', payout.reference && createUserText(payout.reference)],
       [
         'Metadata',
-        payout.metadata && joinUserTexts(...Object.entries(payout.metadata).map((entry) => entry.join(': '))),
+        payout.metadata && createUserLines(...Object.entries(payout.metadata).map((entry) => entry.join(': '))),
       ],
       ['Replaces', payout.replaces && createUserText(payout.replaces)],
       ['Replaced by', payout.replaced_by && createUserText(payout.replaced_by)],
-      ['Resolved by', resolution && joinUserTexts(resolution.actor, resolution.reason, resolution.bank_confirmation)],
+      ['Resolved by', resolution && createUserLines(resolution.actor, resolution.reason, resolution.bank_confirmation)],
       ['Created', formatDateTime(payout.created_at)],
       ['Updated', `${formatDateTime(payout.updated_at)}, version ${payout.version}`],
     ]),

@@ -126,6 +126,7 @@ class ContradictionIT extends AbstractCommandTest {
         assertThat(submitAndAwaitState("before-release")).isEqualTo(PayoutState.UNCERTAIN);
         assertThat(releaseAccount("w2").toString()).contains("does not withhold the account w2");
         releaseAccount("w1").expectExit(0);
+        assertThat(runCommand(0, "actions").output()).contains("s0-e2, withheld keys [first], released accounts [w1]");
         assertThat(submitAndAwaitState("first")).isEqualTo(PayoutState.UNCERTAIN);
         assertThat(submitAndAwaitState("after-release")).isEqualTo(PayoutState.PAID);
     }

@@ -52,6 +52,8 @@ public final class ActionsCommand extends OperatorCommand {
                                 ledger.id(),
                                 null,
                                 null,
+                                null,
+                                null,
                                 null)));
         List<Integer> shards = shard != null
                 ? List.of(shard)
@@ -71,15 +73,24 @@ public final class ActionsCommand extends OperatorCommand {
                     Text.formatTime(action.recordedAt()),
                     action.shard(),
                     action.action(),
-                    action.idempotencyKey() == null
-                            ? action.ledgerId()
-                            : "%s as %s (%s)"
-                                    .formatted(action.idempotencyKey(), action.state(), action.bankConfirmation()),
+                    describeTarget(action),
                     action.actor(),
                     action.reason());
         }
         terminal.printTable(table);
         return ExitCodes.OK;
+    }
+
+    private static @Nullable String describeTarget(OperatorAction action) {
+        if (action.idempotencyKey() != null) {
+            return "%s as %s (%s)".formatted(action.idempotencyKey(), action.state(), action.bankConfirmation());
+        }
+        if (action.ledgerId() == null) {
+            return null;
+        }
+        return action.ledgerId()
+                + (action.withholdKeys() == null ? "" : ", withheld keys " + action.withholdKeys())
+                + (action.releaseAccounts() == null ? "" : ", released accounts " + action.releaseAccounts());
     }
 
     private Listing<OperatorAction> listCandidates(OperatorClient operator, int listedShard) {

@@ -88,7 +88,7 @@ final class RowParser {
                 destination,
                 Strings.emptyToNull(reference),
                 null,
-                Strings.emptyToNull(row.getCell("replaces")));
+                Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))));
         validateRequest(request);
         return request;
     }

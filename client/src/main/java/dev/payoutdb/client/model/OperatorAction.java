@@ -1,6 +1,7 @@
 package dev.payoutdb.client.model;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An operator action in a shard's log. */
@@ -14,4 +15,6 @@ public record OperatorAction(
         @Nullable String ledgerId,
         @Nullable String idempotencyKey,
         @Nullable PayoutState state,
-        @Nullable String bankConfirmation) {}
+        @Nullable String bankConfirmation,
+        @Nullable List<String> withholdKeys,
+        @Nullable List<String> releaseAccounts) {}
