@@ -7,8 +7,6 @@ import dev.payoutdb.server.security.Credential;
 import dev.payoutdb.server.security.CredentialFile;
 import dev.payoutdb.server.security.Role;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,28 +19,29 @@ class CredentialCommandTest {
     @TempDir
     Path directory;
 
-    private final StringWriter output = new StringWriter();
-
     @Test
     void addsAndRevokesOneCredentialOnEveryRouter() throws IOException {
         List<CredentialFile> files = List.of(createRouterFile("router-east"), createRouterFile("router-west"));
 
-        assertThat(runCommand("add", "alice", "--role", "auditor")).isZero();
-        String token = output.toString().strip();
+        String token = runCommand("add", "alice", "--role", "auditor")
+                .expectExit(0)
+                .output()
+                .strip();
         String expectedHash =
                 Hashing.sha256().hashString(token, StandardCharsets.US_ASCII).toString();
         for (CredentialFile file : files) {
             assertThat(file.read().getLast().tokenSha256()).isEqualTo(expectedHash);
         }
 
-        assertThat(runCommand("list")).isZero();
-        assertThat(output.toString()).containsPattern("alice +auditor").doesNotContain(token);
+        assertThat(runCommand("list").expectExit(0).output())
+                .containsPattern("alice +auditor")
+                .doesNotContain(token);
 
-        assertThat(runCommand("revoke", "alice")).isZero();
+        runCommand("revoke", "alice").expectExit(0);
         for (CredentialFile file : files) {
             assertThat(file.read()).extracting(Credential::name).containsExactly("initial");
         }
-        assertThat(runCommand("revoke", "alice")).isEqualTo(1);
+        runCommand("revoke", "alice").expectExit(1);
     }
 
     private CredentialFile createRouterFile(String name) throws IOException {
@@ -53,14 +52,10 @@ class CredentialCommandTest {
         return file;
     }
 
-    private int runCommand(String... arguments) {
-        output.getBuffer().setLength(0);
+    private CommandRun runCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of("credential"));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--dir", directory.toString()));
-        return PayoutdbCommand.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(command.toArray(String[]::new));
+        return CommandRun.run(command.toArray(String[]::new));
     }
 }

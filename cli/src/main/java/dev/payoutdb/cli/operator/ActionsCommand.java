@@ -24,6 +24,8 @@ import picocli.CommandLine.Option;
 /** Lists the operator actions. */
 @Command(name = "actions", description = "List the newest operator actions, with who and why.")
 public final class ActionsCommand extends OperatorCommand {
+    private static final int MAX_LISTED_NAME_COUNT = 3;
+
     @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")
     private @Nullable Integer shard;
 
@@ -89,8 +91,17 @@ public final class ActionsCommand extends OperatorCommand {
             return null;
         }
         return action.ledgerId()
-                + (action.withholdKeys() == null ? "" : ", withheld keys " + action.withholdKeys())
-                + (action.releaseAccounts() == null ? "" : ", released accounts " + action.releaseAccounts());
+                + describeNames("withheld keys", action.withholdKeys())
+                + describeNames("released accounts", action.releaseAccounts());
+    }
+
+    private static String describeNames(String label, @Nullable List<String> names) {
+        if (names == null) {
+            return "";
+        }
+        return names.size() <= MAX_LISTED_NAME_COUNT
+                ? ", %s %s".formatted(label, names)
+                : ", %d %s (see --json)".formatted(names.size(), label);
     }
 
     private Listing<OperatorAction> listCandidates(OperatorClient operator, int listedShard) {

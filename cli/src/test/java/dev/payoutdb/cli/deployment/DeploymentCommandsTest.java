@@ -2,13 +2,11 @@ package dev.payoutdb.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.cli.PayoutdbCommand;
+import dev.payoutdb.cli.CommandRun;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.config.TopologySource;
 import dev.payoutdb.server.security.ProcessSecrets;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -17,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeploymentCommandsTest {
-    private final StringWriter errorOutput = new StringWriter();
     private String topology;
 
     @TempDir
@@ -32,8 +29,8 @@ class DeploymentCommandsTest {
     @Test
     void initGeneratesTheSecretsOfTheExampleTopology() throws IOException {
         Path bankTokenFile = Files.writeString(directory.resolve("bank-token"), "token\n");
-        assertThat(runCommand("init", "--topology", topology, "--bank-token-file", bankTokenFile.toString()))
-                .isZero();
+        CommandRun.run("init", "--topology", topology, "--bank-token-file", bankTokenFile.toString())
+                .expectExit(0);
         assertThat(directory.resolve("secrets/processes/gateway-east/bank-token"))
                 .hasContent("token");
         assertThat(directory.resolve("secrets/processes/node-0-0/https-certificate.pem"))
@@ -43,18 +40,19 @@ class DeploymentCommandsTest {
 
     @Test
     void revokeListsTheOldCertificateAndIssuesANewOne() throws IOException {
-        assertThat(runCommand("revoke", "--topology", topology, "--name", "router-east"))
-                .isEqualTo(1);
-        assertThat(errorOutput.toString()).contains("Cannot read the certificate");
-        assertThat(runCommand("init", "--topology", topology)).isZero();
+        assertThat(CommandRun.run("revoke", "--topology", topology, "--name", "router-east")
+                        .expectExit(1)
+                        .errorOutput())
+                .contains("Cannot read the certificate");
+        CommandRun.run("init", "--topology", topology).expectExit(0);
         TopologyFile original = TopologyFile.read(Path.of(topology));
         ProcessSecrets secrets = ProcessSecrets.locate(directory.resolve("secrets"), "router-east");
         X509Certificate exposed = secrets.readCertificate();
         String exposedKey = Files.readString(secrets.getPrivateKey());
         String credentials = Files.readString(secrets.getCredentialFile());
 
-        assertThat(runCommand("revoke", "--topology", topology, "--name", "router-east"))
-                .isZero();
+        CommandRun.run("revoke", "--topology", topology, "--name", "router-east")
+                .expectExit(0);
         TopologyFile file = TopologyFile.read(Path.of(topology));
         assertThat(file).isEqualTo(original.withRevokedCertificate(TopologyFile.formatSerialNumber(exposed)));
         assertThat(new TopologySource(file).isRevoked(exposed)).isTrue();
@@ -75,21 +73,15 @@ class DeploymentCommandsTest {
             "--data-directory",
             directory.resolve("data").toString()
         };
-        assertThat(runCommand(arguments)).isZero();
-        assertThat(runCommand(arguments)).isEqualTo(1);
-        assertThat(errorOutput.toString()).startsWith("error: Cannot format").hasLineCount(1);
+        CommandRun.run(arguments).expectExit(0);
+        assertThat(CommandRun.run(arguments).expectExit(1).errorOutput())
+                .startsWith("error: Cannot format")
+                .hasLineCount(1);
     }
 
     @Test
     void reportsAMissingOptionAsAUsageError() {
-        assertThat(runCommand("node", "--topology", topology)).isEqualTo(2);
-        assertThat(errorOutput.toString()).contains("--name", "payoutdb node --help");
-    }
-
-    private int runCommand(String... arguments) {
-        return PayoutdbCommand.createCommandLine()
-                .setOut(new PrintWriter(new StringWriter()))
-                .setErr(new PrintWriter(errorOutput))
-                .execute(arguments);
+        assertThat(CommandRun.run("node", "--topology", topology).expectExit(2).errorOutput())
+                .contains("--name", "payoutdb node --help");
     }
 }

@@ -140,6 +140,15 @@ class PayrollFileTest {
     }
 
     @Test
+    void readsTheReplacedKeyAsItReadsAKey() throws IOException {
+        String header = HEADER + ",idempotency_key,replaces\n";
+        assertThat(runDryRun(header + "w1,5,USD,011000015,123,A,k2,1.23457E+11\n")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("replaces is in scientific notation");
+    }
+
+    @Test
     void refusesFileWithCause() throws IOException {
         assertThat(runDryRun(HEADER + "\nw1,5,USD,1,1,A\n").expectExit(5).errorOutput())
                 .contains("--pay-run");

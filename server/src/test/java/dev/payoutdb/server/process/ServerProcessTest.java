@@ -42,7 +42,7 @@ class ServerProcessTest {
     Path directory;
 
     @BeforeEach
-    void install() {
+    void writeTopologyAndSecrets() {
         topology.write(directory.resolve("topology.json"));
         DeploymentSecrets.generate(topology, directory.resolve("secrets"), null);
     }

@@ -29,7 +29,7 @@ class DeploymentSecretsTest {
     private DeploymentSecrets.Tokens tokens;
 
     @BeforeEach
-    void generate(@TempDir Path parent) {
+    void generateSecrets(@TempDir Path parent) {
         directory = parent.resolve("secrets");
         tokens = DeploymentSecrets.generate(topology, directory, BANK_TOKEN);
     }

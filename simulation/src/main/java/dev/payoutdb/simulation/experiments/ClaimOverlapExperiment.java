@@ -40,10 +40,10 @@ public final class ClaimOverlapExperiment implements Runnable {
                 .sum();
         System.out.printf(
                 Locale.ROOT,
-                "client=%s primaries=%s acknowledgement_ms=%s send_ms=%s records_per_payout=%.2f seed=%d%n",
+                "client=%s primaries=%s %s send_ms=%s records_per_payout=%.2f seed=%d%n",
                 clientSite,
                 primarySite,
-                trial.acknowledgementMs,
+                trial.formatAcknowledgements(),
                 trial.sendMs,
                 (double) recordCount / trial.getAcknowledgedCount(),
                 seed);
@@ -65,6 +65,6 @@ public final class ClaimOverlapExperiment implements Runnable {
         } catch (Violation e) {
             result = e.toString();
         }
-        System.out.printf("reused key: %s seed=%d%n", result, seed);
+        System.out.printf("reused key: %s acknowledged=%d/2 seed=%d%n", result, trial.getAcknowledgedCount(), seed);
     }
 }

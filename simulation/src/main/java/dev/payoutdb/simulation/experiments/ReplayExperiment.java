@@ -34,12 +34,14 @@ public final class ReplayExperiment implements Runnable {
             trial.startReplays(Site.EAST, replaysPerSecond);
         }
         trial.cluster.runFor(10_000);
+        trial.stopLoad();
+        trial.cluster.runFor(1_000);
         System.out.printf(
                 Locale.ROOT,
-                "replays_per_second=%d router_batch_interval_ms=%d acknowledgement_ms=%s seed=%d%n",
+                "replays_per_second=%d router_batch_interval_ms=%d %s seed=%d%n",
                 replaysPerSecond,
                 routerBatchIntervalMs,
-                trial.acknowledgementMs,
+                trial.formatAcknowledgements(),
                 seed);
     }
 }

@@ -40,7 +40,7 @@ public final class ShardCountExperiment implements Runnable {
         trial.startLoad(Site.EAST, payoutsPerSecond);
         measurePhase(trial, "loaded", () -> cluster.runFor(2_000));
         trial.stopLoad();
-        System.out.printf("acknowledgement_ms=%s send_ms=%s%n", trial.acknowledgementMs, trial.sendMs);
+        System.out.printf("%s send_ms=%s%n", trial.formatAcknowledgements(), trial.sendMs);
         cluster.getMachines(Site.EAST).forEach(Machine::destroy);
         measurePhase(trial, "east lost, until the last sign-off", () -> trial.awaitEpoch(2));
         System.out.printf(

@@ -30,10 +30,10 @@ final class Trial {
     final Clients clients;
     final Operator operator;
     final SeededRandom random;
-    final Samples acknowledgementMs = new Samples();
     /** From a client's request to the first byte of the gateway's request. */
     final Samples sendMs = new Samples();
 
+    private final Samples acknowledgementMs = new Samples();
     private final Scheduler scheduler;
     private final Map<String, Long> requestedAtNanos = new HashMap<>();
     private Cancellable nextArrival = () -> {};
@@ -105,8 +105,10 @@ final class Trial {
         });
     }
 
-    int getRequestCount() {
-        return requestedAtNanos.size();
+    /** The latency covers only the acknowledged payouts, so their count stands beside it. */
+    String formatAcknowledgements() {
+        return "acknowledged=%d/%d acknowledgement_ms=%s"
+                .formatted(getAcknowledgedCount(), requestedAtNanos.size(), acknowledgementMs);
     }
 
     int getAcknowledgedCount() {

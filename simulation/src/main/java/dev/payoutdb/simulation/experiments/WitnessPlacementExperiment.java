@@ -78,9 +78,7 @@ public final class WitnessPlacementExperiment implements Runnable {
         cluster.runFor(LOAD_MS);
         trial.stopLoad();
         cluster.runFor(2_000);
-        return "acknowledged=%d/%d acknowledgement_ms=%s send_ms=%s"
-                .formatted(
-                        trial.getAcknowledgedCount(), trial.getRequestCount(), trial.acknowledgementMs, trial.sendMs);
+        return "%s send_ms=%s".formatted(trial.formatAcknowledgements(), trial.sendMs);
     }
 
     private static PacketFilter stallWest(SimulatedCluster cluster) {
