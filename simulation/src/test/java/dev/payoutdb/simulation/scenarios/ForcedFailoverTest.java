@@ -523,6 +523,7 @@ class ForcedFailoverTest extends Scenario {
         cluster.runFor(1_000);
         operator.signOff(0, ledger.getEpoch());
         cluster.runFor(OBSERVATION_MS);
+        assertThat(ledger.isSignedOff()).isFalse();
         assertThat(readNewestLedger().getSignOffBlockersList()).anyMatch(blocker -> blocker.contains("withhold_keys"));
     }
 

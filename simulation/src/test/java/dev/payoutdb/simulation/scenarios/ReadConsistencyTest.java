@@ -282,6 +282,7 @@ class ReadConsistencyTest extends Scenario {
         }
         runUntil("every read is answered", () -> results.size() == readCount);
         assertThat(results).noneMatch(result -> Results.hasErrorCode(result, ErrorCode.NOT_FOUND));
+        assertThat(results).anyMatch(result -> result instanceof Result.Success);
         assertThat(probes).hasSizeLessThan(200);
         assertThat(tryRead(createSession(), key, ZERO_BUDGET)).isInstanceOf(Result.Success.class);
     }
