@@ -301,7 +301,8 @@ paths:
       tags: [operations]
       summary: Stop sending payouts to the bank
       description: >-
-        The shard still accepts payouts. Batches that are already committed are still sent.
+        The shard still accepts payouts. Batches that are already committed are still sent. A pause gets
+        `version_conflict` if a resume that may be later, or a promotion, has overtaken it.
       parameters:
         - $ref: '#/components/parameters/Shard'
         - $ref: '#/components/parameters/SessionToken'
@@ -321,15 +322,14 @@ paths:
       tags: [operations]
       summary: Undo a pause
       description: >-
-        A ledger that is not signed off still holds the outbox. A pause and a resume that are open at the same time take
-        effect in either order, or one gets `version_conflict`. One that timed out cannot undo a later one. Of equal
-        requests that are open at the same time, only the one that takes effect may be recorded as an action.
+        A ledger that is not signed off still holds the outbox. A resume gets `version_conflict` unless the last pause
+        provably precedes it. `expected_version` is the shard's `pause_version`.
       parameters:
         - $ref: '#/components/parameters/Shard'
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/OrderedRequest'}}}
       responses:
         '200':
           description: Committed.
@@ -508,15 +508,15 @@ paths:
       tags: [operations]
       summary: Declare a site lost
       description: >-
-        Witnesses then stop retaining evidence for the site's nodes, and may start without the site. A declaration and a
-        withdrawal that are open at the same time take effect in either order, or one gets `version_conflict`. One that
-        timed out cannot undo a later one.
+        Witnesses then stop retaining evidence for the site's nodes, and may start without the site. A declaration or a
+        withdrawal replaces the opposite only if that provably precedes it, and otherwise gets `version_conflict`.
+        `expected_version` is the site's `version`.
       parameters:
         - $ref: '#/components/parameters/Site'
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/OrderedRequest'}}}
       responses:
         '200':
           description: The site.
@@ -534,7 +534,7 @@ paths:
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/OrderedRequest'}}}
       responses:
         '200':
           description: The site.
@@ -549,7 +549,7 @@ paths:
       summary: List the recorded operator actions
       description: >-
         By shard, and in log order within a shard. A failover or switchover is recorded in its ledger's `requested_by`,
-        and a lost site in its `declared_by`.
+        and a site's declaration or withdrawal in its `declarations`.
       parameters:
         - $ref: '#/components/parameters/ShardFilter'
         - name: newest_per_shard
@@ -857,6 +857,23 @@ components:
       required: [reason]
       properties:
         reason: {$ref: '#/components/schemas/ReasonText'}
+    OrderedRequest:
+      type: object
+      additionalProperties: false
+      required: [reason]
+      properties:
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        expected_version:
+          description: >-
+            The version that the caller read. With it, the request undoes nothing later, however long it is delayed on
+            its way to a router and however often it is repeated.
+          type: integer
+          minimum: 0
+        elapsed_ms:
+          description: How long ago the caller began, such as before it read the version. The request counts as that old.
+          type: integer
+          minimum: 0
+          maximum: 2147483647
     SettleRequest:
       type: object
       additionalProperties: false
@@ -916,11 +933,12 @@ components:
 
     Shard:
       description: >-
-        The counts come from the primary, and are null if none answers. On the minority side of a partition, they may
-        come from a primary that has been deposed.
+        `state`, the counts, `outbox_paused` and `pause_version` include every commit from before the request. They come
+        from a primary whose epoch two witnesses have confirmed since. Without one, `state` is `unavailable` and the
+        others are null. The remaining fields are what the router last heard.
       type: object
       required: [shard, epoch, state, primary, standby, payouts_at_risk, payout_count, pending_count, uncertain_count,
-                 unresolved_count, late_receipt_count, outbox_paused, nodes, witnesses, gateways]
+                 unresolved_count, late_receipt_count, outbox_paused, pause_version, nodes, witnesses, gateways]
       properties:
         shard: {type: integer}
         epoch: {$ref: '#/components/schemas/Position'}
@@ -936,6 +954,9 @@ components:
         unresolved_count: {$ref: '#/components/schemas/OptionalCount'}
         late_receipt_count: {$ref: '#/components/schemas/OptionalCount'}
         outbox_paused: {type: [boolean, 'null']}
+        pause_version:
+          $ref: '#/components/schemas/OptionalCount'
+          description: Changes with each pause.
         nodes:
           type: array
           items:
@@ -1018,10 +1039,11 @@ components:
         ledger_id: {type: string}
     OutboxState:
       type: object
-      required: [shard, outbox_paused]
+      required: [shard, outbox_paused, pause_version]
       properties:
         shard: {type: integer}
         outbox_paused: {type: boolean}
+        pause_version: {type: integer}
 
     GapLedger:
       type: object
@@ -1130,11 +1152,23 @@ components:
 
     Site:
       type: object
-      required: [site, lost, declared_by]
+      required: [site, lost, declared_by, version, declarations]
       properties:
         site: {type: string}
         lost: {type: boolean}
         declared_by: {$ref: '#/components/schemas/OptionalAttribution'}
+        version: {type: integer, description: Changes with each declaration and withdrawal.}
+        declarations:
+          description: The newest 100 declarations and withdrawals, newest first.
+          type: array
+          items:
+            type: object
+            required: [action, actor, reason, recorded_at]
+            properties:
+              action: {type: string, enum: [declare_lost, declare_restored]}
+              actor: {type: string}
+              reason: {type: string}
+              recorded_at: {type: [string, 'null'], format: date-time}
     SitePage:
       type: object
       required: [data, next_cursor]

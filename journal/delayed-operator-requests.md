@@ -25,6 +25,56 @@ evidence that the region lacks. In `GapLedgerTest`, the other region was lost ne
 The router now reads the site's version through a quorum write, and the store accepts only a higher one. A withdrawal keeps
 its version. After a site has a version, a router of release 0.1.0 can no longer change its declaration.
 
+## A request that is still open
+
+That design, which release 0.2.0 has, reads the position only once the router can reach the primary. In the
+[audit](promise-audit.md), a partition held a resume's read, a pause was acknowledged through the other router, and the read then
+returned a position after that pause. 776 payouts were sent. The history was linearizable, and the first answer was to narrow the
+promise. But an operator who is told "paused" relies on it, and cannot know of another's open request. There was also a larger hole: the SDK
+repeated a resume after a 503, and each repetition counted as new.
+
+The primary must know that the pause preceded the request. Only causality or a clock can prove that.
+
+| Option | Verdict |
+|---|---|
+| The resume names the pause's version | It covers every delay after the version is read, also before the router. But a partition holds that read as well, which moves the fault into the SDK, and programs for 0.2.0 name none. Not enough alone. |
+| The session token as the proof | It proves the order for the session that paused, and nothing for another operator. Not built. |
+| The router's last polled position | It is up to 2 s old, so it refuses a resume that promptly follows a pause. |
+| Wall-clock times | A clock that is wrong by a second reopens an outbox. |
+| The primary's monotonic time from the read's reply, minus the time for which the router has held the request | A lower bound of the arrival on the primary's clock, which needs only equal clock rates. It covers nothing before the router. Not enough alone. |
+| That bound, with an optional version and the caller's own elapsed time | Chosen. `elapsed_ms` covers the read of the version, and the version covers the rest. |
+
+The bound is too early by the delay of the read's reply, which is why [it was once rejected](http-api.md): through the other
+region, it refuses a resume that promptly follows a pause. Two additions remove that. A success is reported 200 ms late, as in
+Spanner's commit wait, although the pause takes effect at once. And a read that took more than 200 ms is repeated once.
+
+**Earlier epochs.** A new primary has no append time for an old pause. Using its own start would refuse every resume that waited for
+a failover. So every node notes when it first saw the last pause, which costs a field in the state header. A pause that waited for a
+failover is accepted without such a proof, because a restarted node could give none, and paused is the safe state.
+
+**A pause against a resume.** Comparing the pause's arrival with the resume's *append* refuses an emergency pause that was held together
+with an earlier resume. I first compared the two lower bounds. `keepsTheOutboxOpenWhenAnEarlierPauseArrivesLate` failed on one seed:
+a resume from west, sent just after the pause, had the lower bound. The pause is now compared with the resume's upper bound.
+
+**Sites.** ZooKeeper has no single clock. Each coordinator notes when it first saw a site's record, and reports that age. It reads
+the sites twice a second, and the router makes all three read after a change, so that the age is not 0 at the next request.
+
+## Every success is recorded
+
+A request that was overtaken by an equal one got 200 without a record; the audit missed 580. Only an opposite request now
+conflicts, so equal ones are all appended. So are a sign-off and a fence confirmation that come second. A site had only its
+latest declaration, and nothing showed who withdrew it. Its record now keeps the newest 100, and a request that loses the
+compare-and-set to an equal one tries again. A znode for each entry would keep all, but needs a transaction and paging.
+
+## Status from a deposed primary
+
+A router in an isolated site showed the old primary's counts, as `serving` for up to 1.2 s after the promotion.
+
+| Option | Verdict |
+|---|---|
+| Hide the counts when the primary's heartbeats have been silent | The primary waits twice the failure timeout, and an operator's failover does not wait at all. |
+| The primary confirms its epoch with two witnesses, as for a current read | Chosen. It adds a round trip to a witness to each status request. Polls are unchanged. |
+
 ## Limit
 
-A request that is delayed before it reaches a router cannot be told from a new one.
+A request without `expected_version` that is delayed before a router reads it cannot be told from a new one.

@@ -135,3 +135,4 @@ The first version of both changes promised too much, as the [audit](promise-audi
 - A resume whose read of the position is delayed sees a later pause, and then undoes it. Its caller is still waiting, so the
   history is linearizable, and the promise now covers only answered requests. Comparing the age of the last action with
   the request's was rejected: across regions, it also refuses a resume that promptly follows an acknowledged pause.
+  That was later solved, and the promise restored: [delayed-operator-requests.md](delayed-operator-requests.md).

@@ -88,11 +88,11 @@ Findings 1 to 8 are from the audit of 0.1.0: seven local runs up to `4d37a2b`, w
 | 5 | In 2 of 3 provider restarts, a request just after the restart left about 1,000 payouts `uncertain`. | See [provider-connections.md](provider-connections.md). |
 | 6, 7 | A write in progress at the kill got a second 201 after a forced promotion. Five flags concerned `token_lost` in batches. | The first was a bug, and is fixed: [forced-failover.md](forced-failover.md). |
 | 8 | The README said that a rerun pays every lost payout. `pay` removes spaces around keys. | Documented. |
-| 9 | A resume that a partition held between the router and the primary undid a later, acknowledged pause, and 776 payouts were sent. Site declarations did the same. The documents ruled that out once a router had received the request. | **The behavior is unchanged.** The promise now covers only answered requests: [http-api.md](http-api.md). |
+| 9 | A resume that a partition held between the router and the primary undid a later, acknowledged pause, and 776 payouts were sent. Site declarations did the same. The documents ruled that out once a router had received the request. | Release 0.2.0 narrowed the promise. Fixed since: [delayed-operator-requests.md](delayed-operator-requests.md). |
 | 10 | When a primary missed the 1.5 s of a status query, the reply showed it as serving, with old counts. | Fixed in `e2725ac`, and not seen again. |
 | 11 | One invalid receipt made `audit` retry for 120 s and fail, or fail with a null pointer's message. | Fixed in `3d5b50c`, and checked again. |
-| 12 | A router in an isolated site shows the deposed primary's counts until the partition ends: with `serving` for up to 1.2 s after the promotion, and then with `unavailable`. They were documented as null. | Documented. |
-| 13 | Concurrent equal pauses or resumes all get 200, but not all are recorded: 580 were missing, each concurrent with a recorded one. | Documented. |
+| 12 | A router in an isolated site shows the deposed primary's counts until the partition ends: with `serving` for up to 1.2 s after the promotion, and then with `unavailable`. They were documented as null. | Documented in 0.2.0, and fixed since. |
+| 13 | Concurrent equal pauses or resumes all get 200, but not all are recorded: 580 were missing, each concurrent with a recorded one. | Documented in 0.2.0, and fixed since. |
 | 14 | East lost its power 4 s after replication was cut, and was silent from 0.4 s later. Detection took 2.8 s, and reconciliation 7.2 to 7.4 s for about 1,100 entries, in both such runs. When east was only isolated, they took 1.4 s and at most 0.8 s. | **Open.** The cause is unknown. It costs time, and no payout. |
 
 ## Changes to the checks

@@ -5,6 +5,7 @@ import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.OperatorAction;
 import dev.payoutdb.client.model.OutboxState;
+import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Promotion;
@@ -14,6 +15,7 @@ import dev.payoutdb.client.model.Site;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,8 +151,16 @@ public final class OperatorClient {
         return postAction("/v1/shards/" + shard + "/outbox/pause", reason, OutboxState.class);
     }
 
+    /** Lifts the present pause. It fails with {@code version_conflict} rather than undo one that was sent after this call. */
     public OutboxState resumeOutbox(int shard, String reason) {
-        return postAction("/v1/shards/" + shard + "/outbox/resume", reason, OutboxState.class);
+        return resumeOutbox(shard, reason, System.nanoTime());
+    }
+
+    /** As {@link #resumeOutbox(int, String)}, for a resume that was decided at the {@link System#nanoTime} {@code decidedAtNanos}. */
+    public OutboxState resumeOutbox(int shard, String reason, long decidedAtNanos) {
+        String path = "/v1/shards/" + shard;
+        long version = readBeforeWrite(() -> executor.readAvailable(path, PauseState.class, PauseState::pauseVersion));
+        return postOrderedAction(path + "/outbox/resume", reason, version, decidedAtNanos, OutboxState.class);
     }
 
     /** Moves the primary role without a gap, to {@code target} or by default to the standby. */
@@ -187,12 +197,25 @@ public final class OperatorClient {
                 .data();
     }
 
+    /** It fails with {@code version_conflict} rather than undo a withdrawal that was sent after this call. */
     public Site declareSiteLost(String site, String reason) {
-        return postAction("/v1/sites/" + ApiRequest.encode(site) + "/declare-lost", reason, Site.class);
+        return declareSite(site, "declare-lost", reason);
     }
 
+    /** It fails with {@code version_conflict} rather than undo a declaration that was sent after this call. */
     public Site declareSiteRestored(String site, String reason) {
-        return postAction("/v1/sites/" + ApiRequest.encode(site) + "/declare-restored", reason, Site.class);
+        return declareSite(site, "declare-restored", reason);
+    }
+
+    private Site declareSite(String site, String operation, String reason) {
+        long decidedAtNanos = System.nanoTime();
+        String path = "/v1/sites/" + ApiRequest.encode(site) + "/" + operation;
+        long version = readBeforeWrite(this::listSites).stream()
+                .filter(candidate -> candidate.site().equals(site))
+                .mapToLong(Site::version)
+                .findFirst()
+                .orElse(0);
+        return postOrderedAction(path, reason, version, decidedAtNanos, Site.class);
     }
 
     /** Lists the operator actions of {@code shard}, or of all shards if it is null. */
@@ -215,10 +238,27 @@ public final class OperatorClient {
     }
 
     private <T> T postAction(String path, String reason, Class<T> type) {
+        return postBody(path, Map.of("reason", reason), type);
+    }
+
+    /** {@code elapsed_ms} covers the time before {@code version} was read, and the version covers every attempt after it. */
+    private <T> T postOrderedAction(String path, String reason, long version, long decidedAtNanos, Class<T> type) {
+        long elapsedMs = Math.ceilDiv(System.nanoTime() - decidedAtNanos, 1_000_000);
+        return postBody(path, Map.of("reason", reason, "expected_version", version, "elapsed_ms", elapsedMs), type);
+    }
+
+    private <T> T postBody(String path, Map<String, Object> body, Class<T> type) {
         return executor.execute(
-                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path, Map.of("reason", reason)),
-                new SessionTokens(),
-                type);
+                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path, body), new SessionTokens(), type);
+    }
+
+    /** Reports a failure of {@code read} as one of a write that was not sent. */
+    private static <T> T readBeforeWrite(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (PayoutdbException error) {
+            throw PayoutdbException.create(error.getProblem().withOutcome(Outcome.NOT_COMMITTED));
+        }
     }
 
     private Promotion postPromotion(int shard, String operation, PromotionRequest request) {
@@ -231,6 +271,8 @@ public final class OperatorClient {
     private static String getLedgerPath(String ledgerId) {
         return "/v1/gap-ledgers/" + ApiRequest.encode(ledgerId);
     }
+
+    record PauseState(@Nullable Long pauseVersion) {}
 
     record Sites(List<Site> data) {}
 }

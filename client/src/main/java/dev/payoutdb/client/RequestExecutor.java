@@ -36,6 +36,22 @@ final class RequestExecutor implements AutoCloseable {
         return type.cast(executeWithRetries(request, tokens, ApiJson.createType(type)));
     }
 
+    /** Retries a GET of a shard's status until {@code getValue} finds a value in the reply. */
+    <T, V> V readAvailable(String target, Class<T> type, Function<T, @Nullable V> getValue) {
+        ApiRequest request = new ApiRequest(ApiRequest.Kind.READ, target, null);
+        return retry(request.kind(), () -> {
+            int routerIndex = transport.selectRouter();
+            Transport.Reply<T> reply = transport.send(request, new SessionTokens(), ApiJson.createType(type));
+            V value = reply.value() == null ? null : getValue.apply(reply.value());
+            Problem problem = reply.problem();
+            if (problem == null && value == null) {
+                transport.leaveRouter(routerIndex);
+                problem = new Problem(503, "shard_unavailable", "No primary answers for " + target, null, null, null);
+            }
+            return new Transport.Reply<>(value, problem, reply.retryAfter());
+        });
+    }
+
     /** Retries a GET until its reply begins. */
     InputStream openStream(String target) {
         return retry(ApiRequest.Kind.READ, () -> transport.openStream(target));

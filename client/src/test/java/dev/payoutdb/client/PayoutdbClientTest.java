@@ -88,6 +88,26 @@ class PayoutdbClientTest {
     }
 
     @Test
+    void namesTheSamePauseInEveryAttemptOfAResume() {
+        replies.addAll(List.of(
+                new Reply(200, "{\"pause_version\": null}", "t"),
+                new Reply(200, "{\"pause_version\": 17}", "t"),
+                CONNECTION_CLOSED,
+                new Reply(200, "{\"shard\": 0, \"outbox_paused\": false}", "t")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            long decidedAtNanos = System.nanoTime() - Duration.ofSeconds(5_000).toNanos();
+            assertThat(client.createOperatorClient()
+                            .resumeOutbox(0, "Done", decidedAtNanos)
+                            .outboxPaused())
+                    .isFalse();
+        }
+        assertThat(bodies.get(2))
+                .contains("\"expected_version\":17")
+                .containsPattern("\"elapsed_ms\":5\\d{6}\\b")
+                .isEqualTo(bodies.get(3));
+    }
+
+    @Test
     void makesNoRetryBeforeRetryAfter() {
         retryAfterSeconds = 61;
         assertThat(submitExpectingFailure()).isInstanceOf(PayoutdbException.UnavailableException.class);

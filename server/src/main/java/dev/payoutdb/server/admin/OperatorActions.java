@@ -3,7 +3,7 @@ package dev.payoutdb.server.admin;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
-import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
@@ -16,6 +16,7 @@ import dev.payoutdb.server.state.PayoutRules;
 import dev.payoutdb.server.state.ShardState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -28,13 +29,12 @@ import java.util.function.Supplier;
 public final class OperatorActions {
     private final ShardState state;
     private final CommitLog commitLog;
+    private final PauseOrder pauseOrder;
 
-    /** The last pause or resume that this epoch has appended, or 0. */
-    private long outboxActionPosition;
-
-    public OperatorActions(ShardState state, CommitLog commitLog) {
+    public OperatorActions(ShardState state, CommitLog commitLog, PauseOrder pauseOrder) {
         this.state = state;
         this.commitLog = commitLog;
+        this.pauseOrder = pauseOrder;
     }
 
     public void perform(OperatorActionList list, Consumer<AdminReply.Builder> onComplete) {
@@ -58,8 +58,9 @@ public final class OperatorActions {
                 beginLedgerAction(
                         action,
                         action.getSignOffLedgerEpoch(),
-                        ledger -> !ledger.isSignedOff()
-                                && ledger.getSignOffBlockers().isEmpty(),
+                        ledger -> ledger.isSignedOff()
+                                ? !isRepetition(action, ledger.toStored().getSignedOffBy())
+                                : ledger.getSignOffBlockers().isEmpty(),
                         ledger -> ledger.isSignedOff()
                                 ? ""
                                 : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
@@ -68,7 +69,8 @@ public final class OperatorActions {
                 beginLedgerAction(
                         action,
                         action.getConfirmFenceLedgerEpoch(),
-                        ledger -> ledger.isForced() && !ledger.isFenceConfirmed(),
+                        ledger -> ledger.isForced()
+                                && !isRepetition(action, ledger.toStored().getFenceConfirmedBy()),
                         ledger -> ledger.isForced()
                                 ? ""
                                 : "Only the ledger of a forced failover needs a fence confirmation.");
@@ -77,20 +79,23 @@ public final class OperatorActions {
         };
     }
 
-    /** A delayed request must not undo a later one. An earlier epoch may have committed such a one. */
+    /** An action without effect is recorded too, unless the log has it with the same actor and reason. */
+    private static boolean isRepetition(OperatorAction action, Attribution recorded) {
+        return action.getAttribution().equals(recorded);
+    }
+
     private Supplier<AdminResult.Builder> beginOutboxAction(OperatorAction action, OperatorActionList list) {
-        LogPoint observed = list.getObserved();
-        if (!list.hasObserved()
-                || (observed.getEpoch() == commitLog.getEpoch() && observed.getPosition() >= outboxActionPosition)) {
-            outboxActionPosition = appendAction(action);
-            return AdminResult::newBuilder;
+        boolean isPause = action.getSetOutboxPaused();
+        Optional<String> conflict = pauseOrder.findConflict(isPause, list);
+        if (conflict.isPresent()) {
+            return () -> AdminResults.create(
+                    Code.VERSION_CONFLICT,
+                    "%s Now outbox_paused=%s. Send the request again if it still applies."
+                            .formatted(conflict.get(), state.getHeader().getOutboxPaused()));
         }
-        return () -> state.getHeader().getOutboxPaused() == action.getSetOutboxPaused()
-                ? AdminResult.newBuilder()
-                : AdminResults.create(
-                        Code.VERSION_CONFLICT,
-                        "Another pause or resume, or a promotion, overtook this request, and outbox_paused=%s. Send it again if it still applies."
-                                .formatted(state.getHeader().getOutboxPaused()));
+        pauseOrder.recordAppended(isPause, list, appendAction(action));
+        long pauseVersion = pauseOrder.getPauseVersion();
+        return () -> AdminResult.newBuilder().setPauseVersion(pauseVersion);
     }
 
     private Supplier<AdminResult.Builder> beginSettlement(OperatorAction action) {
@@ -149,7 +154,7 @@ public final class OperatorActions {
     private static AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
         Resolution resolution = action.getResolve();
         AdminResult.Builder result = AdminResult.newBuilder().setPayout(payout);
-        if (payout.getResolvedBy().equals(action.getAttribution())
+        if (isRepetition(action, payout.getResolvedBy())
                 && payout.getState() == resolution.getState()
                 && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
             return result;

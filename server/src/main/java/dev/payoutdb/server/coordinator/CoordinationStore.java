@@ -21,11 +21,11 @@ public interface CoordinationStore {
 
     /** Returns whether {@code declaration} replaces one with {@code storedVersion}, which is 0 if there is none. */
     static boolean supersedes(DeclareSite declaration, long storedVersion) {
-        return declaration.getVersion() > storedVersion || storedVersion == 0;
+        return declaration.getVersion() > storedVersion;
     }
 
     /**
-     * Returns all shard records and lost sites, provided that this member is part of a quorum.
+     * Returns all shard records and site records, provided that this member is part of a quorum.
      *
      * @param throughQuorumWrite whether to complete a new quorum write first, so that the result includes every change
      *     that completed before this call; otherwise it includes at least those made through this member

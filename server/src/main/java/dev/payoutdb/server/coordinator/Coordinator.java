@@ -1,5 +1,6 @@
 package dev.payoutdb.server.coordinator;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
@@ -8,17 +9,25 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.runtime.Environment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers {@link CoordinatorRequest}s from a {@link CoordinationStore}. It keeps no state: a sender repeats a request
+ * Answers {@link CoordinatorRequest}s from a {@link CoordinationStore}. It keeps no request: a sender repeats a request
  * until some coordinator replies.
  */
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
+    private static final long SITE_POLL_INTERVAL_MS = 500;
+
+    private record SiteObservation(DeclareSite siteRecord, long observedAtMs) {}
+
+    private final Map<String, SiteObservation> siteObservations = new HashMap<>();
     private final Environment environment;
     private final CoordinationStore store;
     private final ReadBatcher localReads;
@@ -34,6 +43,7 @@ public final class Coordinator {
     /** Starts to receive requests. It is called on the event loop. */
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
+        pollSites();
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
@@ -74,9 +84,14 @@ public final class Coordinator {
     private void readCluster(int shard, ReadCluster request, Consumer<CoordinatorReply> replySender) {
         ReadBatcher reads = request.getThroughQuorumWrite() ? quorumReads : localReads;
         reads.readCluster(cluster -> {
-            CoordinatorReply.Builder reply = CoordinatorReply.newBuilder()
-                    .addAllLostSites(cluster.getLostSitesList())
-                    .putAllSiteVersions(cluster.getSiteVersionsMap());
+            CoordinatorReply.Builder reply = CoordinatorReply.newBuilder();
+            cluster.getSiteRecordsMap().values().stream()
+                    .filter(DeclareSite::getLost)
+                    .forEach(declaration ->
+                            reply.addLostSites(declaration.toBuilder().clearEarlier()));
+            if (request.getSiteRecords()) {
+                reply.putAllSiteRecords(cluster.getSiteRecordsMap()).putAllSiteAgesMs(observeSites(cluster));
+            }
             if (request.getAllShards()) {
                 reply.putAllShards(cluster.getShardsMap());
             } else if (cluster.containsShards(shard)) {
@@ -92,6 +107,33 @@ public final class Coordinator {
             return;
         }
         // A refused declaration writes nothing, so the read needs its own quorum write to be current.
-        store.declareSite(declaration, () -> environment.loop().execute(() -> store.readCluster(true, replySender)));
+        ReadCluster read = ReadCluster.newBuilder()
+                .setThroughQuorumWrite(true)
+                .setSiteRecords(true)
+                .build();
+        store.declareSite(declaration, () -> environment.loop().execute(() -> readCluster(0, read, replySender)));
+    }
+
+    /** Lets a site's record age also while no router reads it, such as after this coordinator's restart. */
+    private void pollSites() {
+        environment.loop().schedule(SITE_POLL_INTERVAL_MS, () -> {
+            localReads.readCluster(this::observeSites);
+            pollSites();
+        });
+    }
+
+    /** Returns for each site how long this coordinator has known its record in {@code cluster}. */
+    @CanIgnoreReturnValue
+    private Map<String, Long> observeSites(CoordinatorReply cluster) {
+        long nowMs = environment.loop().monotonicMillis();
+        Map<String, Long> agesMs = new TreeMap<>();
+        cluster.getSiteRecordsMap().forEach((site, siteRecord) -> {
+            SiteObservation observation = siteObservations.merge(
+                    site,
+                    new SiteObservation(siteRecord, nowMs),
+                    (previous, current) -> previous.siteRecord().equals(siteRecord) ? previous : current);
+            agesMs.put(site, nowMs - observation.observedAtMs());
+        });
+        return agesMs;
     }
 }

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.admin.AdminResults;
+import dev.payoutdb.server.admin.PauseObserver;
 import dev.payoutdb.server.commit.Leadership;
 import dev.payoutdb.server.failover.Candidacy;
 import dev.payoutdb.server.failover.FailureDetector;
@@ -63,6 +64,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final FailureDetector detector;
     private final SourcePrefetch sourcePrefetch = new SourcePrefetch();
     private final StatusPublisher statusPublisher;
+    private final PauseObserver pauseObserver;
     private Scope roleScope;
     private @Nullable Follower follower;
     private @Nullable Primary primary;
@@ -95,6 +97,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         reads = new ReadService(environment, shard, context.getState(), this);
         detector = new FailureDetector(context, nodeScope, this);
         statusPublisher = new StatusPublisher(context, this::getStatus);
+        pauseObserver = new PauseObserver(context);
     }
 
     public void start() {
@@ -133,6 +136,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.stateMachine().writeIfDue();
         logServer.answerFetches();
         snapshotServer.closeIdleSessions();
+        pauseObserver.observeState();
         if (primary == null || primary.countFencedWitnesses() == 0) {
             lastUnfencedAtMs = context.getMonotonicMs();
         } else if (context.getMonotonicMs() - lastUnfencedAtMs > LONE_FENCE_TIMEOUT_MS) {
@@ -188,7 +192,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
         primary = new Primary(context, roleScope, leadership, sourcePrefetch);
-        primary.start(() -> {
+        primary.start(pauseObserver, () -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();
         });
@@ -229,7 +233,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                                 .setLogSummary(context.getLog().getSummary()));
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
             case SWITCHOVER_OFFER -> receiveOffer(envelope.getSwitchoverOffer());
-            case STATUS_QUERY, PULL -> statusPublisher.answer(peer, envelope);
+            case STATUS_QUERY, PULL -> statusPublisher.answer(peer, envelope, primary);
             case CLAIM_REQUEST, WRITE_REQUEST -> WriteHandler.refuse(context, peer, envelope, WriteStatus.NOT_PRIMARY);
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
             case WITNESS_STATUS,

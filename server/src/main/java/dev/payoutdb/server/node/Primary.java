@@ -15,6 +15,8 @@ import dev.payoutdb.server.admin.AdminListings;
 import dev.payoutdb.server.admin.AdminResults;
 import dev.payoutdb.server.admin.ListingQueue;
 import dev.payoutdb.server.admin.OperatorActions;
+import dev.payoutdb.server.admin.PauseObserver;
+import dev.payoutdb.server.admin.PauseOrder;
 import dev.payoutdb.server.commit.CommitLog;
 import dev.payoutdb.server.commit.Leadership;
 import dev.payoutdb.server.commit.WitnessLink;
@@ -67,6 +69,7 @@ final class Primary implements WitnessRetention {
     private final Switchover switchover;
     private final AdminListings listings;
     private final ListingQueue listingQueue;
+    private final PauseOrder pauseOrder;
     private final OperatorActions actions;
     private boolean active;
     private boolean reconciled;
@@ -92,16 +95,18 @@ final class Primary implements WitnessRetention {
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
-        actions = new OperatorActions(state, commitLog);
+        pauseOrder = new PauseOrder(context, leadership.getEpoch());
+        actions = new OperatorActions(state, commitLog, pauseOrder);
     }
 
-    void start(Runnable onActive) {
+    void start(PauseObserver pauseObserver, Runnable onActive) {
         commitLog.start();
         long gapEndPosition = quorum.getEpochStartPosition() - 1;
         prefetch.retainIfCovering(leadership.epochStart().getReplayPosition(), gapEndPosition);
         bodyRecovery.searchEarly(leadership.epochStart(), gapEndPosition, prefetch, this::findOldSiteWitness);
         commitLog.awaitEpochStart(() -> {
             active = true;
+            pauseOrder.start(pauseObserver);
             context.listen(scope, appender);
             followers.start();
             outbox.start();
@@ -145,6 +150,10 @@ final class Primary implements WitnessRetention {
     /** Returns whether heartbeats complete, so that an appended write would probably commit. */
     private boolean isCommitting() {
         return quorum.getSilenceMs() <= 2 * context.getSetting(Setting.FAILURE_TIMEOUT_MS);
+    }
+
+    boolean canConfirmEpoch() {
+        return active && isCommitting() && !commitLog.isOverloaded();
     }
 
     void confirmEpoch(Runnable onConfirmed) {
@@ -206,8 +215,8 @@ final class Primary implements WitnessRetention {
 
     private boolean receiveAdminRequest(String router, Envelope envelope) {
         AdminRequest request = envelope.getAdminRequest();
-        Consumer<AdminReply.Builder> reply =
-                result -> context.send(router, Protos.createReply(envelope).setAdminReply(result));
+        Consumer<AdminReply.Builder> reply = result -> context.send(
+                router, Protos.createReply(envelope).setAdminReply(result.setEpochTimeMs(pauseOrder.getEpochTimeMs())));
         switch (request.getOperationCase()) {
             case FAILOVER -> {
                 return false;
@@ -306,7 +315,8 @@ final class Primary implements WitnessRetention {
                 .setUncertainCount(header.getUncertainCount())
                 .setUnresolvedCount(header.getUnresolvedCount())
                 .setLateReceiptCount(header.getLateReceiptCount())
-                .setOutboxPaused(header.getOutboxPaused());
+                .setOutboxPaused(header.getOutboxPaused())
+                .setPauseVersion(header.getLastPause().getPosition());
         quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));
         context.getProcessNames(ProcessKind.GATEWAY)
                 .forEach(gateway -> status.addGateways(

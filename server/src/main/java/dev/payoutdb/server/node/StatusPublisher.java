@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers status queries, and tells those who ask about a change of role at once, so that nobody waits for a poll. */
 final class StatusPublisher {
@@ -24,9 +25,22 @@ final class StatusPublisher {
         this.statusSource = statusSource;
     }
 
-    void answer(String peer, Envelope request) {
+    /** {@code primary} is this node's role, if it has that one. */
+    void answer(String peer, Envelope request, @Nullable Primary primary) {
         lastQueryAtMs.put(peer, context.getMonotonicMs());
-        context.send(peer, Protos.createReply(request).setNodeStatus(statusSource.get()));
+        if (primary == null || !request.getStatusQuery().getConfirmEpoch()) {
+            sendReply(peer, request, statusSource.get());
+        } else if (primary.canConfirmEpoch()) {
+            primary.confirmEpoch(() -> sendReply(peer, request, statusSource.get()));
+        } else {
+            NodeStatus.Builder status = statusSource.get().toBuilder();
+            status.getPrimaryStatusBuilder().setUnconfirmed(true);
+            sendReply(peer, request, status.build());
+        }
+    }
+
+    private void sendReply(String peer, Envelope request, NodeStatus status) {
+        context.send(peer, Protos.createReply(request).setNodeStatus(status));
     }
 
     void publish() {

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router;
 
-import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
@@ -25,13 +24,8 @@ final class ControlClient {
     private static final long LISTING_RESEND_MS = 2_000;
     private static final long COORDINATOR_RETRY_MS = 750;
 
-    /** An empty listing, whose reply has the applied position. */
-    private static final AdminRequest READ_POSITION = AdminRequest.newBuilder()
-            .setListActions(ActionListing.newBuilder().setAfterPosition(Long.MAX_VALUE - 1))
-            .build();
-
     private static final CoordinatorRequest READ_SITES = CoordinatorRequest.newBuilder()
-            .setReadCluster(ReadCluster.newBuilder().setThroughQuorumWrite(true))
+            .setReadCluster(ReadCluster.newBuilder().setThroughQuorumWrite(true).setSiteRecords(true))
             .build();
 
     /** One request, with all its attempts. */
@@ -105,33 +99,7 @@ final class ControlClient {
         }
     }
 
-    /**
-     * An action is not resent, so it first reads the primary's position, which is. The action then does not go to a primary
-     * that has just died, and a late copy of a pause or a resume of the outbox undoes no later one.
-     */
     void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
-        if (!request.hasAct()) {
-            callPrimary(shard, request, timeoutMs, callback);
-            return;
-        }
-        long deadlineMs = environment.loop().monotonicMillis() + timeoutMs;
-        callPrimary(shard, READ_POSITION, timeoutMs, result -> {
-            if (result instanceof Result.Success<AdminReply>(AdminReply reply)
-                    && reply.getResult().getCode() == AdminResult.Code.OK) {
-                AdminRequest.Builder action = request.toBuilder();
-                action.getActBuilder().setObserved(reply.getApplied());
-                callPrimary(shard, action.build(), computeRemainingMs(deadlineMs), callback);
-            } else {
-                callback.accept(result);
-            }
-        });
-    }
-
-    private long computeRemainingMs(long deadlineMs) {
-        return Math.max(1, deadlineMs - environment.loop().monotonicMillis());
-    }
-
-    private void callPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
         new Call<AdminReply>(shard, callback) {
             @Override
             void sendAttempt() {
@@ -186,34 +154,29 @@ final class ControlClient {
         }.start(nodeName, timeoutMs);
     }
 
-    /** A site's declaration first reads the present version, so that a late copy undoes no later declaration. */
-    void sendToCoordinator(
-            int shard, CoordinatorRequest request, long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
-        if (!request.hasDeclareSite()) {
-            callCoordinator(shard, request, timeoutMs, callback);
-            return;
-        }
-        long deadlineMs = environment.loop().monotonicMillis() + timeoutMs;
-        callCoordinator(shard, READ_SITES, timeoutMs, result -> {
-            if (result instanceof Result.Success<CoordinatorReply>(CoordinatorReply reply)) {
-                CoordinatorRequest.Builder declaration = request.toBuilder();
-                long version =
-                        reply.getSiteVersionsOrDefault(request.getDeclareSite().getSite(), 0);
-                declaration.getDeclareSiteBuilder().setVersion(version + 1);
-                callCoordinator(shard, declaration.build(), computeRemainingMs(deadlineMs), callback);
-            } else {
-                callback.accept(result);
-            }
-        });
+    void readSites(long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
+        sendToCoordinator(READ_SITES, timeoutMs, callback);
     }
 
-    private void callCoordinator(
-            int shard, CoordinatorRequest request, long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
+    /** Makes every reachable coordinator read the sites now, and ignores the replies. */
+    void refreshCoordinators() {
+        for (ProcessSpec coordinator : environment.getTopology().getProcesses(ProcessKind.COORDINATOR)) {
+            Envelope.Builder envelope = Envelope.newBuilder().setRequestId(nextRequestId++);
+            environment
+                    .network()
+                    .send(
+                            coordinator.name(),
+                            envelope.setCoordinatorRequest(READ_SITES).build());
+        }
+    }
+
+    /** Sends {@code request} to the coordinators in turn, nearest first, until one replies. */
+    void sendToCoordinator(CoordinatorRequest request, long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
         String site = directory.getOwnSite();
         List<ProcessSpec> coordinators = environment.getTopology().getProcesses(ProcessKind.COORDINATOR).stream()
                 .sorted(Comparator.comparing(coordinator -> !coordinator.site().equals(site)))
                 .toList();
-        new Call<CoordinatorReply>(shard, callback) {
+        new Call<CoordinatorReply>(0, callback) {
             private int offset = coordinatorOffset - 1;
 
             @Override

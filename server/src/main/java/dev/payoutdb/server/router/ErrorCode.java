@@ -7,6 +7,8 @@ public enum ErrorCode {
     INVALID_REQUEST,
     INVALID_TOKEN,
     IDEMPOTENCY_CONFLICT,
+    /** A later request of an operator may have overtaken this one. */
+    VERSION_CONFLICT,
     TOKEN_LOST,
     STALENESS_BUDGET_EXCEEDED,
     TOKEN_NOT_REACHED,

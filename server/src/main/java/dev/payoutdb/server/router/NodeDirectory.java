@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,7 @@ final class NodeDirectory {
         long polledAtMs;
         long nextPollAtMs;
         /** The callbacks that wait for the primary's status, by the request ID of their query. */
-        final Map<Long, Runnable> statusWaiters = new LinkedHashMap<>();
+        final Map<Long, Consumer<Optional<NodeStatus>>> statusWaiters = new LinkedHashMap<>();
     }
 
     private final Environment environment;
@@ -134,45 +136,37 @@ final class NodeDirectory {
     private void pollShard(ShardEntry entry) {
         entry.polledAtMs = loop.monotonicMillis();
         entry.nextPollAtMs = entry.polledAtMs + getPollIntervalMs();
-        entry.nodes.forEach(this::sendStatusQuery);
+        for (NodeState node : entry.nodes) {
+            long requestId = sendStatusQuery(node, StatusQuery.getDefaultInstance());
+            node.recordQuery(requestId, loop.nanoTime(), loop.monotonicMillis());
+        }
     }
 
-    private long sendStatusQuery(NodeState node) {
+    private long sendStatusQuery(NodeState node, StatusQuery query) {
         long requestId = nextRequestId++;
-        node.recordQuery(requestId, loop.nanoTime(), loop.monotonicMillis());
-        Envelope.Builder query = Envelope.newBuilder().setShard(node.shard).setRequestId(requestId);
-        environment
-                .network()
-                .send(
-                        node.name,
-                        query.setStatusQuery(StatusQuery.getDefaultInstance()).build());
+        Envelope.Builder envelope = Envelope.newBuilder().setShard(node.shard).setRequestId(requestId);
+        environment.network().send(node.name, envelope.setStatusQuery(query).build());
         return requestId;
     }
 
-    /** Runs {@code callback} once the primary of {@code shard} has answered a new query, is silent, or is replaced. */
-    void awaitPrimaryStatus(int shard, Runnable callback) {
+    /** See {@link Router#awaitPrimaryStatus}. */
+    void awaitPrimaryStatus(int shard, Consumer<Optional<NodeStatus>> callback) {
         NodeState primary = findResponsivePrimary(shard);
         if (primary == null) {
-            callback.run();
+            callback.accept(Optional.empty());
             return;
         }
         ShardEntry entry = shards.get(shard);
-        long requestId = sendStatusQuery(primary);
+        long requestId = sendStatusQuery(
+                primary, StatusQuery.newBuilder().setConfirmEpoch(true).build());
         entry.statusWaiters.put(requestId, callback);
         long sentAtMs = loop.monotonicMillis();
         loop.schedule(NodeState.UNREACHABLE_AFTER_MS + 1, () -> {
-            if (entry.statusWaiters.containsKey(requestId)) {
+            if (entry.statusWaiters.remove(requestId) != null) {
                 primary.recordUnansweredQuery(sentAtMs);
-                runStatusWaiter(entry, requestId);
+                callback.accept(Optional.empty());
             }
         });
-    }
-
-    private static void runStatusWaiter(ShardEntry entry, long requestId) {
-        Runnable waiter = entry.statusWaiters.remove(requestId);
-        if (waiter != null) {
-            waiter.run();
-        }
     }
 
     void receiveStatus(NodeState node, long requestId, NodeStatus status) {
@@ -185,9 +179,16 @@ final class NodeDirectory {
             entry.epoch = status.getEpoch();
             entry.primaryName = status.getPrimary();
             entry.primary = nodesByName.get(entry.primaryName);
-            List.copyOf(entry.statusWaiters.keySet()).forEach(waiterId -> runStatusWaiter(entry, waiterId));
+            List<Consumer<Optional<NodeStatus>>> waiters = List.copyOf(entry.statusWaiters.values());
+            entry.statusWaiters.clear();
+            waiters.forEach(waiter -> awaitPrimaryStatus(node.shard, waiter));
         }
-        runStatusWaiter(entry, requestId);
+        Consumer<Optional<NodeStatus>> waiter = entry.statusWaiters.remove(requestId);
+        if (waiter != null) {
+            boolean isConfirmed =
+                    status.hasPrimaryStatus() && !status.getPrimaryStatus().getUnconfirmed();
+            waiter.accept(isConfirmed ? Optional.of(status) : Optional.empty());
+        }
         if (newEpoch || becamePrimary) {
             onPrimaryChanged.accept(node.shard);
         }

@@ -5,8 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.CoordinatorReply;
-import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -181,10 +182,10 @@ public final class Router {
     }
 
     /**
-     * Runs {@code callback} once {@link #getNodeReports} has a status that the primary of {@code shard} created after
-     * this call, or shows that primary as unreachable or replaced.
+     * Asks the primary of {@code shard} for a status that includes every commit from before this call. The result is
+     * empty if the primary is silent, or if two witnesses have not confirmed its epoch, because it may be deposed.
      */
-    public void awaitPrimaryStatus(int shard, Runnable callback) {
+    public void awaitPrimaryStatus(int shard, Consumer<Optional<NodeStatus>> callback) {
         directory.awaitPrimaryStatus(shard, callback);
     }
 
@@ -198,7 +199,21 @@ public final class Router {
      * Listings are resent when a reply is late, and other operations are not. A timeout is SHARD_UNAVAILABLE.
      */
     public void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
-        control.sendToPrimary(shard, request, timeoutMs, callback);
+        if (request.hasAct()) {
+            sendActions(shard, request, Precondition.NONE, timeoutMs, callback);
+        } else {
+            control.sendToPrimary(shard, request, timeoutMs, callback);
+        }
+    }
+
+    /** As {@link #sendToPrimary}, for actions. {@code precondition} applies to a resume of the outbox. */
+    public void sendActions(
+            int shard,
+            AdminRequest request,
+            Precondition precondition,
+            long timeoutMs,
+            Consumer<Result<AdminReply>> callback) {
+        new ShardActionRequest(environment, control, precondition, timeoutMs, callback).send(shard, request);
     }
 
     /** Sends {@code request} once to the node {@code nodeName}, which must be in the topology. */
@@ -207,9 +222,17 @@ public final class Router {
         control.sendToNode(nodeName, request, timeoutMs, callback);
     }
 
-    /** Sends {@code request} to the coordinators in turn, nearest first, until one replies. */
-    public void sendToCoordinator(
-            int shard, CoordinatorRequest request, long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
-        control.sendToCoordinator(shard, request, timeoutMs, callback);
+    /** Reads the sites' records through a quorum write. */
+    public void readSites(long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
+        control.readSites(timeoutMs, callback);
+    }
+
+    /** Stores a declaration or a withdrawal, and returns it with its version, or fails with VERSION_CONFLICT. */
+    public void declareSite(
+            DeclareSite declaration,
+            Precondition precondition,
+            long timeoutMs,
+            Consumer<Result<DeclareSite>> callback) {
+        new SiteDeclarationRequest(environment, control, precondition, timeoutMs, callback).send(declaration);
     }
 }

@@ -119,16 +119,22 @@ final class RecordApplier {
         Attribution operator = action.getAttribution();
         switch (action.getActionCase()) {
             case RESOLVE -> outbox.applyResolution(action.getResolve(), operator, stamp);
-            case SET_OUTBOX_PAUSED -> state.tables.header.setOutboxPaused(action.getSetOutboxPaused());
+            case SET_OUTBOX_PAUSED -> {
+                state.tables.header.setOutboxPaused(action.getSetOutboxPaused());
+                if (action.getSetOutboxPaused()) {
+                    state.tables.header.setLastPause(Protos.createPoint(stamp.epoch(), stamp.position()));
+                }
+            }
             case SIGN_OFF_LEDGER_EPOCH ->
                 state.ledgers.signOff(
                         state.ledgers.getForUpdate(action.getSignOffLedgerEpoch()), stamp.timestampMs(), operator);
             case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> ledgers.applySettlement(action, stamp);
-            case CONFIRM_FENCE_LEDGER_EPOCH ->
-                state.ledgers
-                        .getForUpdate(action.getConfirmFenceLedgerEpoch())
-                        .row
-                        .setFenceConfirmedBy(operator);
+            case CONFIRM_FENCE_LEDGER_EPOCH -> {
+                Ledger ledger = state.ledgers.getForUpdate(action.getConfirmFenceLedgerEpoch());
+                if (!ledger.isFenceConfirmed()) {
+                    ledger.row.setFenceConfirmedBy(operator);
+                }
+            }
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
         }

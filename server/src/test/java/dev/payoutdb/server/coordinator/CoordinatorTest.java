@@ -46,6 +46,8 @@ class CoordinatorTest implements Network, EventLoop, CoordinationStore {
                                 "coordinator", this, this, new Random(1), () -> topology, new SimpleMeterRegistry()),
                         this)
                 .start();
+        // The poll of the sites is tested in the simulation.
+        timers.clear();
     }
 
     @Test

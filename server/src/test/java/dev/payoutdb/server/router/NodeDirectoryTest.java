@@ -31,7 +31,7 @@ class NodeDirectoryTest {
         cluster.runtime.dropFilter = message -> message.envelope().hasStatusQuery();
         NodeReport report = cluster.await(callback -> {
             cluster.router.awaitPrimaryStatus(
-                    0, () -> callback.accept(cluster.router.getNodeReports(0).getFirst()));
+                    0, _ -> callback.accept(cluster.router.getNodeReports(0).getFirst()));
             cluster.getNode(0, 0).learnEpoch();
         });
         assertThat(report.reachable()).isFalse();
@@ -39,6 +39,6 @@ class NodeDirectoryTest {
 
     private NodeReport awaitPrimaryReport() {
         return cluster.await(callback -> cluster.router.awaitPrimaryStatus(
-                0, () -> callback.accept(cluster.router.getNodeReports(0).getFirst())));
+                0, _ -> callback.accept(cluster.router.getNodeReports(0).getFirst())));
     }
 }

@@ -139,17 +139,10 @@ public final class SimulatedEnsemble {
         public void declareSite(DeclareSite declaration, Runnable onStored) {
             writeQuorum(
                     data -> {
-                        if (!CoordinationStore.supersedes(
-                                declaration, data.getSiteVersionsOrDefault(declaration.getSite(), 0))) {
-                            return;
-                        }
-                        data.putSiteVersions(declaration.getSite(), declaration.getVersion());
-                        List<DeclareSite> otherSites = data.getLostSitesList().stream()
-                                .filter(lost -> !lost.getSite().equals(declaration.getSite()))
-                                .toList();
-                        data.clearLostSites().addAllLostSites(otherSites);
-                        if (declaration.getLost()) {
-                            data.addLostSites(declaration);
+                        DeclareSite stored =
+                                data.getSiteRecordsOrDefault(declaration.getSite(), DeclareSite.getDefaultInstance());
+                        if (CoordinationStore.supersedes(declaration, stored.getVersion())) {
+                            data.putSiteRecords(declaration.getSite(), declaration);
                         }
                     },
                     _ -> onStored.run());

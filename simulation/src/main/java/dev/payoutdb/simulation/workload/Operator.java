@@ -3,7 +3,6 @@ package dev.payoutdb.simulation.workload;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Attribution;
-import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.LedgerListing;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -15,6 +14,7 @@ import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WithheldKeys;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -111,13 +111,12 @@ public final class Operator {
 
     public void declareSite(Site site, boolean lost) {
         cluster.getWorld().trace().recordEvent("request.declare-site", site, lost);
-        CoordinatorRequest request = CoordinatorRequest.newBuilder()
-                .setDeclareSite(DeclareSite.newBuilder()
-                        .setSite(site.getName())
-                        .setLost(lost)
-                        .setAttribution(ATTRIBUTION))
+        DeclareSite declaration = DeclareSite.newBuilder()
+                .setSite(site.getName())
+                .setLost(lost)
+                .setAttribution(ATTRIBUTION)
                 .build();
-        callRouter(router -> router.sendToCoordinator(0, request, TIMEOUT_MS, _ -> {}));
+        callRouter(router -> router.declareSite(declaration, Precondition.NONE, TIMEOUT_MS, _ -> {}));
     }
 
     public void listLedgers(int shard, Consumer<Result<AdminReply>> onResult) {

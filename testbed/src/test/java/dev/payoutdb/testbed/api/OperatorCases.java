@@ -74,7 +74,16 @@ abstract class OperatorCases {
     void pausesTheOutboxAndRecordsWhoAndWhy() {
         operator.post("/v1/shards/0/outbox/pause", Map.of()).expectProblem(400, "invalid_request");
         operator.post("/v1/shards/0/outbox/pause", Map.of("reason", " ")).expectProblem(400, "invalid_request");
-        operator.post("/v1/shards/0/outbox/pause", REASON).expectStatus(200);
+        long version = operator.post("/v1/shards/0/outbox/pause", REASON)
+                .expectStatus(200)
+                .get("pause_version")
+                .asLong();
+        assertThat(operator.getJson("/v1/shards/0").get("pause_version").asLong())
+                .isEqualTo(version);
+        operator.post("/v1/shards/0/outbox/resume", Map.of("reason", "Late", "expected_version", version - 1))
+                .expectProblem(409, "version_conflict");
+        operator.post("/v1/shards/0/outbox/resume", Map.of("reason", "Late", "elapsed_ms", 3_600_000))
+                .expectProblem(409, "version_conflict");
         awaitCluster()
                 .until(() ->
                         operator.getJson("/v1/shards/0").get("outbox_paused").asBoolean());
@@ -157,7 +166,13 @@ abstract class OperatorCases {
         assertThat(lost.at("/declared_by/actor").asText()).isEqualTo("operator");
         assertThat(api.auditor.getJson("/v1/sites").findValuesAsText("lost")).containsExactly("true", "false", "false");
 
-        operator.post("/v1/sites/central/declare-restored", REASON).expectStatus(200);
+        operator.post("/v1/sites/central/declare-restored", Map.of("reason", "Late", "expected_version", 0))
+                .expectProblem(409, "version_conflict");
+        JsonNode restored =
+                operator.post("/v1/sites/central/declare-restored", REASON).expectStatus(200);
+        assertThat(restored.get("declarations").findValuesAsText("action"))
+                .containsExactly("declare_restored", "declare_lost");
+        assertThat(restored.get("declarations").findValuesAsText("reason")).containsOnly("Ticket 4711");
 
         assertThat(api.auditor.getJson("/v1/sites").findValuesAsText("lost")).containsOnly("false");
     }

@@ -5,7 +5,7 @@ import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.CoordinatorReply;
-import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.LedgerListing;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -18,6 +18,7 @@ import dev.payoutdb.server.api.http.Exchange;
 import dev.payoutdb.server.api.http.Item;
 import dev.payoutdb.server.api.http.Problem;
 import dev.payoutdb.server.api.http.ProblemCode;
+import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import io.vertx.core.Future;
@@ -66,7 +67,7 @@ public final class AdminClient {
         return checkReply(shard, createFuture(callback -> router.sendToPrimary(shard, request, timeoutMs, callback)));
     }
 
-    /** Sends a listing or an action, which the primary refuses unless it satisfies the exchange's session token. */
+    /** Sends a listing, which the primary refuses unless it satisfies the exchange's session token. */
     Future<AdminReply> sendInSession(Exchange exchange, int shard, AdminRequest request, long timeoutMs) {
         return sendToPrimary(
                 shard,
@@ -81,16 +82,28 @@ public final class AdminClient {
                 node.shard(), createFuture(callback -> router.sendToNode(node.name(), request, TIMEOUT_MS, callback)));
     }
 
-    Future<CoordinatorReply> sendToCoordinator(CoordinatorRequest request) {
-        return createFuture(callback -> router.sendToCoordinator(0, request, TIMEOUT_MS, callback));
+    Future<CoordinatorReply> readSites() {
+        return createFuture(callback -> router.readSites(TIMEOUT_MS, callback));
+    }
+
+    Future<DeclareSite> declareSite(DeclareSite declaration, Precondition precondition) {
+        return createFuture(callback -> router.declareSite(declaration, precondition, TIMEOUT_MS, callback));
     }
 
     /** Commits {@code actions}, and returns the result of each. */
     Future<List<AdminResult>> performActions(Exchange exchange, int shard, List<OperatorAction> actions) {
+        return performActions(exchange, shard, actions, Precondition.NONE);
+    }
+
+    private Future<List<AdminResult>> performActions(
+            Exchange exchange, int shard, List<OperatorAction> actions, Precondition precondition) {
         AdminRequest request = AdminRequest.newBuilder()
                 .setAct(OperatorActionList.newBuilder().addAllActions(actions))
+                .addAllToken(exchange.getToken().getPoints(shard))
                 .build();
-        return sendInSession(exchange, shard, request, TIMEOUT_MS).map(reply -> {
+        Future<AdminReply> future =
+                createFuture(callback -> router.sendActions(shard, request, precondition, TIMEOUT_MS, callback));
+        return checkReply(shard, future).map(reply -> {
             recordShown(exchange, shard, reply);
             return reply.getActionResultsList();
         });
@@ -98,7 +111,12 @@ public final class AdminClient {
 
     /** Commits {@code action}, and fails unless it succeeds. */
     Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action) {
-        return performActions(exchange, shard, List.of(action)).map(results -> requireOk(results.getFirst()));
+        return performAction(exchange, shard, action, Precondition.NONE);
+    }
+
+    Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action, Precondition precondition) {
+        return performActions(exchange, shard, List.of(action), precondition)
+                .map(results -> requireOk(results.getFirst()));
     }
 
     /** Adds the position that {@code reply} reflects to the exchange's session token. */

@@ -3,13 +3,12 @@ package dev.payoutdb.server.api.operator;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.payoutdb.core.proto.CoordinatorReply;
-import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.DeclareSite;
-import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.api.http.ApiLimits;
 import dev.payoutdb.server.api.http.Exchange;
 import dev.payoutdb.server.api.http.JsonValues;
 import dev.payoutdb.server.api.http.Problem;
@@ -32,15 +31,13 @@ public final class ClusterEndpoints {
     }
 
     public void listSites(Exchange exchange) {
-        CoordinatorRequest request = CoordinatorRequest.newBuilder()
-                .setReadCluster(ReadCluster.newBuilder().setThroughQuorumWrite(true))
-                .build();
         exchange.continueAfter(
-                client.sendToCoordinator(request),
+                client.readSites(),
                 reply -> exchange.replyArray(
                         "data",
                         getSites(),
-                        (json, site) -> writeSite(json, site, reply),
+                        (json, site) -> writeSite(
+                                json, site, reply.getSiteRecordsOrDefault(site, DeclareSite.getDefaultInstance())),
                         json -> json.writeNullField("next_cursor")));
     }
 
@@ -49,23 +46,17 @@ public final class ClusterEndpoints {
         if (!getSites().contains(site)) {
             throw new Problem(ProblemCode.NOT_FOUND, "There is no such site. The sites are " + getSites());
         }
-        OperatorRequest.readAttribution(exchange, attribution -> {
-            CoordinatorRequest request = CoordinatorRequest.newBuilder()
-                    .setDeclareSite(
-                            DeclareSite.newBuilder().setSite(site).setLost(lost).setAttribution(attribution))
-                    .build();
-            exchange.continueAfter(client.sendToCoordinator(request), reply -> {
-                if (reply.getLostSitesList().stream()
-                                .anyMatch(other -> other.getSite().equals(site))
-                        != lost) {
-                    throw new Problem(
-                            ProblemCode.VERSION_CONFLICT,
-                            "Another request overtook this one, and site=%s has lost=%s. Send it again if it still applies."
-                                    .formatted(site, !lost));
-                }
-                exchange.reply(200, json -> writeSite(json, site, reply));
-            });
-        });
+        OperatorRequest.read(
+                exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, OperatorRequest.PRECONDITION_FIELDS, request -> {
+                    DeclareSite declaration = DeclareSite.newBuilder()
+                            .setSite(site)
+                            .setLost(lost)
+                            .setAttribution(request.getAttribution(exchange))
+                            .build();
+                    exchange.continueAfter(
+                            client.declareSite(declaration, request.getPrecondition()),
+                            stored -> exchange.reply(200, json -> writeSite(json, site, stored)));
+                });
     }
 
     public void getRouterStatistics(Exchange exchange) {
@@ -95,15 +86,29 @@ public final class ClusterEndpoints {
                 .toList();
     }
 
-    private static void writeSite(JsonGenerator json, String site, CoordinatorReply reply) throws IOException {
-        DeclareSite declaration = reply.getLostSitesList().stream()
-                .filter(candidate -> candidate.getSite().equals(site))
-                .findFirst()
-                .orElse(DeclareSite.getDefaultInstance());
+    private static void writeSite(JsonGenerator json, String site, DeclareSite latest) throws IOException {
         json.writeStartObject();
         json.writeStringField("site", site);
-        json.writeBooleanField("lost", declaration.getLost());
-        JsonValues.writeAttribution(json, "declared_by", declaration.getAttribution());
+        json.writeBooleanField("lost", latest.getLost());
+        JsonValues.writeAttribution(
+                json, "declared_by", latest.getLost() ? latest.getAttribution() : Attribution.getDefaultInstance());
+        json.writeNumberField("version", latest.getVersion());
+        json.writeArrayFieldStart("declarations");
+        if (latest.hasAttribution()) {
+            writeDeclaration(json, latest);
+        }
+        for (DeclareSite earlier : latest.getEarlierList()) {
+            writeDeclaration(json, earlier);
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    private static void writeDeclaration(JsonGenerator json, DeclareSite declaration) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("action", declaration.getLost() ? "declare_lost" : "declare_restored");
+        JsonValues.writeAttributionFields(json, declaration.getAttribution());
+        JsonValues.writeTime(json, "recorded_at", declaration.getTimestampMs());
         json.writeEndObject();
     }
 

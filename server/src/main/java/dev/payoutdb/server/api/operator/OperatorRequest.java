@@ -13,7 +13,9 @@ import dev.payoutdb.server.api.http.Exchange.Continuation;
 import dev.payoutdb.server.api.http.JsonBody;
 import dev.payoutdb.server.api.http.Problem;
 import dev.payoutdb.server.api.http.ProblemCode;
+import dev.payoutdb.server.router.Precondition;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A JSON object in the body of an operator action. Unknown fields are refused, and null is the same as absent. */
 final class OperatorRequest {
@@ -29,6 +31,11 @@ final class OperatorRequest {
                             .build())
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    /** The fields of a request that takes a {@link Precondition}. */
+    static final List<String> PRECONDITION_FIELDS = List.of("reason", "expected_version", "elapsed_ms");
+
+    private static final long MAX_ELAPSED_MS = Integer.MAX_VALUE;
 
     private final JsonNode object;
 
@@ -62,6 +69,16 @@ final class OperatorRequest {
                 .setActor(exchange.getCredential().name())
                 .setReason(getText("reason"))
                 .build();
+    }
+
+    Precondition getPrecondition() {
+        long elapsedMs = hasField("elapsed_ms") ? getLong("elapsed_ms") : 0;
+        if (elapsedMs > MAX_ELAPSED_MS) {
+            throw Problem.createInvalidField("elapsed_ms", "must be at most " + MAX_ELAPSED_MS);
+        }
+        return new Precondition(
+                hasField("expected_version") ? OptionalLong.of(getLong("expected_version")) : OptionalLong.empty(),
+                elapsedMs);
     }
 
     boolean hasField(String field) {

@@ -66,16 +66,18 @@ public final class ShardEndpoints {
 
     public void setOutboxPaused(Exchange exchange, boolean paused) {
         int shard = client.getPathShard(exchange);
-        OperatorRequest.readAttribution(exchange, attribution -> {
+        List<String> fields = paused ? List.of("reason") : OperatorRequest.PRECONDITION_FIELDS;
+        OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, fields, request -> {
             OperatorAction action = OperatorAction.newBuilder()
-                    .setAttribution(attribution)
+                    .setAttribution(request.getAttribution(exchange))
                     .setSetOutboxPaused(paused)
                     .build();
             exchange.continueAfter(
-                    client.performAction(exchange, shard, action),
-                    _ -> exchange.replyObject(json -> {
+                    client.performAction(exchange, shard, action, request.getPrecondition()),
+                    result -> exchange.replyObject(json -> {
                         json.writeNumberField("shard", shard);
                         json.writeBooleanField("outbox_paused", paused);
+                        json.writeNumberField("pause_version", result.getPauseVersion());
                     }));
         });
     }
@@ -211,10 +213,11 @@ public final class ShardEndpoints {
 
     /** A polled status is up to seconds old, and would understate the payouts at risk during a burst. */
     private Future<ShardView> readCurrentView(int shard) {
-        return Future.future(promise -> router.awaitPrimaryStatus(shard, () -> promise.complete(getView(shard))));
+        return Future.future(promise -> router.awaitPrimaryStatus(
+                shard, status -> promise.complete(new ShardView(shard, router.getNodeReports(shard), status))));
     }
 
     private ShardView getView(int shard) {
-        return new ShardView(shard, router.getNodeReports(shard));
+        return new ShardView(shard, router.getNodeReports(shard), Optional.empty());
     }
 }

@@ -18,8 +18,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
-/** A shard as a router last heard of it from its nodes. */
-record ShardView(int shard, List<NodeReport> nodes) {
+/**
+ * A shard as a router last heard of it from its nodes.
+ *
+ * @param confirmedStatus the status of a primary that has just confirmed its epoch, which alone supplies state and counts
+ */
+record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> confirmedStatus) {
     /** Returns the newest epoch whose primary any node has reported. */
     long getEpoch() {
         return nodes.stream()
@@ -73,13 +77,15 @@ record ShardView(int shard, List<NodeReport> nodes) {
 
     void write(JsonGenerator json, Topology topology) throws IOException {
         Optional<NodeReport> primary = findPrimary();
-        boolean known = primary.isPresent();
-        NodeStatus primaryNode = primary.map(ShardView::getStatus).orElse(NodeStatus.getDefaultInstance());
+        boolean known = confirmedStatus.isPresent();
+        NodeStatus primaryNode =
+                confirmedStatus.or(() -> primary.map(ShardView::getStatus)).orElse(NodeStatus.getDefaultInstance());
         PrimaryStatus status = primaryNode.getPrimaryStatus();
         json.writeStartObject();
         json.writeNumberField("shard", shard);
         json.writeNumberField("epoch", getEpoch());
-        json.writeStringField("state", JsonValues.getLabel(status.getState()));
+        json.writeStringField(
+                "state", JsonValues.getLabel(known ? status.getState() : NodeStatus.ShardState.UNAVAILABLE));
         json.writeStringField(
                 "primary", primary.map(node -> node.process().name()).orElse(null));
         JsonValues.writeOptionalString(json, "standby", status.getStandby());
@@ -90,6 +96,7 @@ record ShardView(int shard, List<NodeReport> nodes) {
         writeOptionalNumber(json, "unresolved_count", known, status.getUnresolvedCount());
         writeOptionalNumber(json, "late_receipt_count", known, status.getLateReceiptCount());
         json.writeObjectField("outbox_paused", known ? status.getOutboxPaused() : null);
+        writeOptionalNumber(json, "pause_version", known, status.getPauseVersion());
         writeArray(json, "nodes", nodes, this::writeNode);
         writeArray(json, "witnesses", status.getWitnessesList(), (_, witness) -> {
             startPeer(json, witness, topology);

@@ -162,10 +162,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
                 reply.putShards(shard, Protos.parse(ShardRecord.parser(), content));
             } else {
                 DeclareSite declaration = Protos.parse(DeclareSite.parser(), content);
-                reply.putSiteVersions(declaration.getSite(), declaration.getVersion());
-                if (declaration.getLost()) {
-                    reply.addLostSites(declaration);
-                }
+                reply.putSiteRecords(declaration.getSite(), declaration);
             }
         });
         return reply.build();

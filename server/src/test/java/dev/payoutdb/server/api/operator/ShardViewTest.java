@@ -9,6 +9,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.router.NodeReport;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ShardViewTest {
@@ -45,7 +46,7 @@ class ShardViewTest {
     }
 
     private static ShardView createView(NodeReport... reports) {
-        return new ShardView(0, List.of(reports));
+        return new ShardView(0, List.of(reports), Optional.empty());
     }
 
     private static NodeReport createReport(String name, Role role, long epoch, long position, boolean reachable) {

@@ -130,8 +130,11 @@ class ZooKeeperStoreTest {
         ensemble.startMembers(EAST, WEST, CENTRAL);
         waitUntilContinuous(EAST, WEST, CENTRAL);
         takeEpochs(EAST, 3);
-        DeclareSite lostSite =
-                DeclareSite.newBuilder().setSite("a/b").setLost(true).build();
+        DeclareSite lostSite = DeclareSite.newBuilder()
+                .setSite("a/b")
+                .setLost(true)
+                .setVersion(1)
+                .build();
         declareSite(EAST, lostSite);
         ensemble.getStore(WEST).close();
         assertThat(ensemble.getStore(EAST).isContinuous()).isTrue();
@@ -139,7 +142,7 @@ class ZooKeeperStoreTest {
         ensemble.getStore(CENTRAL).close();
 
         ensemble.startMembers(EAST, CENTRAL);
-        assertThat(readCluster(CENTRAL).getLostSitesList()).containsExactly(lostSite);
+        assertThat(readCluster(CENTRAL).getSiteRecordsMap().values()).containsExactly(lostSite);
         assertThat(callStore((Consumer<ShardRecord> onResult) ->
                         ensemble.getStore(CENTRAL).takeEpoch(5, createRecord(3, 2), onResult)))
                 .isEqualTo(createRecord(3, 1));
@@ -149,15 +152,15 @@ class ZooKeeperStoreTest {
 
         ensemble.startMembers(WEST);
         waitUntilContinuous(EAST, WEST, CENTRAL);
-        declareSite(WEST, lostSite.toBuilder().setLost(false).build());
-        assertThat(readCluster(EAST).getLostSitesList()).isEmpty();
-
         DeclareSite withdrawal =
-                lostSite.toBuilder().setLost(false).setVersion(1).build();
+                lostSite.toBuilder().setLost(false).setVersion(2).build();
         declareSite(WEST, withdrawal);
+        assertThat(readCluster(EAST).getSiteRecordsMap().values()).containsExactly(withdrawal);
+
         declareSite(EAST, withdrawal.toBuilder().setLost(true).build());
-        assertThat(readCluster(CENTRAL).getLostSitesList()).isEmpty();
-        assertThat(readCluster(CENTRAL).getSiteVersionsMap()).containsEntry("a/b", 1L);
+        assertThat(readCluster(CENTRAL).getSiteRecordsMap())
+                .containsOnlyKeys("a/b")
+                .containsValue(withdrawal);
     }
 
     @Test
