@@ -2,6 +2,7 @@ package dev.payoutdb.server.commit;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
@@ -34,7 +35,9 @@ public final class WitnessLink {
     private long incarnation;
     private long readmitPosition;
     private boolean readmitted;
-    private boolean needsReset;
+    /** Whether the witness lacks this log's base, and so can take none of its chunks. */
+    private boolean behindBase;
+
     private int usedCapacityPercent;
     private long lastReplyAtMs;
     private boolean hasReplied;
@@ -92,7 +95,7 @@ public final class WitnessLink {
     /** Returns whether there are chunks to send, and room for them. */
     boolean canSendChunks() {
         return sentPosition < context.getLog().getEnd().getPosition()
-                && !needsReset
+                && !behindBase
                 && !fenced
                 && !isSilent()
                 && inFlightBytes < (long) WINDOW_PAGES * context.getPageBytes();
@@ -101,14 +104,7 @@ public final class WitnessLink {
     /** Sends one append, with the next chunks if there is room for them. */
     void send(WitnessAppend.Builder append, boolean withBodies) {
         ShardLog log = context.getLog();
-        if (sentPosition < log.getBase().getPosition()) {
-            rewindTo(LogSummaries.NO_COMMON_POSITION);
-        }
-        if (needsReset) {
-            append.setResetToPrevious(true);
-            needsReset = false;
-            rewindSequence = nextSequence;
-        }
+        sentPosition = Math.max(sentPosition, log.getBase().getPosition());
         append.setPrevious(context.getLogPoint(sentPosition));
         if (!readmitted) {
             append.setReadmitIncarnation(incarnation).setReadmitPosition(readmitPosition);
@@ -124,10 +120,28 @@ public final class WitnessLink {
             inFlight.add(new InFlight(nextSequence, byteCount));
             inFlightBytes += byteCount;
         }
+        transmit(append);
+    }
+
+    /** Restarts the witness's log at this log's base, unless it has that record. */
+    void resetToBase(WitnessAppend.Builder append) {
+        LogPoint base = context.getLog().getBase();
+        rewindTo(base.getPosition());
+        transmit(append.setPrevious(base).setResetToPrevious(true));
+    }
+
+    /** Sends an append with chunks that precede this log's base. */
+    void sendRefill(WitnessAppend.Builder append) {
+        transmit(append);
+        rewindSequence = nextSequence;
+    }
+
+    private void transmit(WitnessAppend.Builder append) {
         context.send(name, context.createMessage().setRequestId(nextSequence++).setWitnessAppend(append));
     }
 
-    void receive(long sequence, WitnessAppendReply reply) {
+    /** Takes in a reply, and returns whether it shows anew that the witness is behind this log's base. */
+    boolean receive(long sequence, WitnessAppendReply reply) {
         hasReplied = true;
         lastReplyAtMs = context.getMonotonicMs();
         usedCapacityPercent = reply.getUsedCapacityPercent();
@@ -136,7 +150,7 @@ public final class WitnessLink {
         }
         if (reply.getResult() == Result.FENCED) {
             fenced = true;
-            return;
+            return false;
         }
         if (reply.getIncarnation() != incarnation) {
             // Its earlier incarnations may have acknowledged anything up to the present log end.
@@ -148,10 +162,12 @@ public final class WitnessLink {
         confirmedRound = Math.max(confirmedRound, reply.getRound());
         if (reply.getResult() == Result.ACCEPTED) {
             matchedPosition = Math.max(matchedPosition, reply.getMatchedPosition());
-            needsReset &= reply.getMatchedPosition() < sentPosition;
+            behindBase &= reply.getMatchedPosition() < sentPosition;
         } else if (sequence >= rewindSequence) {
             rewindTo(LogSummaries.findCommonPosition(context.getLog().getSummary(), reply.getLog()));
+            return behindBase;
         }
+        return false;
     }
 
     /** Sends the chunks after {@code position} again, if they were sent. */
@@ -159,10 +175,10 @@ public final class WitnessLink {
         sentPosition = Math.min(sentPosition, position);
     }
 
-    /** Continues after {@code commonPosition}, or from this log's base if the witness shares no retained record. */
+    /** Continues after {@code commonPosition}, or waits at this log's base if the witness shares no retained record. */
     private void rewindTo(long commonPosition) {
-        needsReset = commonPosition == LogSummaries.NO_COMMON_POSITION;
-        sentPosition = needsReset ? context.getLog().getBase().getPosition() : commonPosition;
+        behindBase = commonPosition == LogSummaries.NO_COMMON_POSITION;
+        sentPosition = behindBase ? context.getLog().getBase().getPosition() : commonPosition;
         rewindSequence = nextSequence;
     }
 }

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogSummary;
@@ -11,7 +13,9 @@ import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,7 @@ public final class WitnessQuorum {
     private final Leadership leadership;
     private final WitnessRetention retention;
     private final List<WitnessLink> links = new ArrayList<>();
+    private final Map<WitnessLink, WitnessRefill> refills = new HashMap<>();
     private final @Nullable WitnessLink bodyLink;
     private final long epochStartPosition;
 
@@ -70,6 +75,12 @@ public final class WitnessQuorum {
                     context,
                     witness,
                     commonPosition == LogSummaries.NO_COMMON_POSITION ? epochStartPosition - 1 : commonPosition));
+        }
+        for (WitnessLink link : links) {
+            refills.put(
+                    link,
+                    new WitnessRefill(
+                            context, scope, leadership.shardRecord(), retention, link, () -> createAppend(link)));
         }
         bodyLink = links.stream()
                 .filter(link -> context.isInOwnSite(link.getName()))
@@ -150,23 +161,28 @@ public final class WitnessQuorum {
     }
 
     private void sendAppend(WitnessLink link) {
-        WitnessAppend.Builder append = WitnessAppend.newBuilder()
+        boolean withBodies =
+                bodyLink == null || link.equals(bodyLink) || context.getMonotonicMs() < bodyFallbackUntilMs;
+        link.send(createAppend(link), withBodies);
+    }
+
+    private WitnessAppend.Builder createAppend(WitnessLink link) {
+        return WitnessAppend.newBuilder()
                 .setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
                 .setRound(round)
                 .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
                 .setTrimPosition(retention.getTrimPosition(link.getName()));
-        boolean withBodies =
-                bodyLink == null || link.equals(bodyLink) || context.getMonotonicMs() < bodyFallbackUntilMs;
-        link.send(append, withBodies);
     }
 
     public void receive(String witness, Envelope envelope) {
         WitnessAppendReply reply = envelope.getWitnessAppendReply();
         for (WitnessLink link : links) {
             if (link.getName().equals(witness) && reply.getEpoch() == leadership.getEpoch()) {
-                link.receive(envelope.getRequestId(), reply);
+                if (link.receive(envelope.getRequestId(), reply)) {
+                    requireNonNull(refills.get(link)).advance(reply.getLog());
+                }
                 if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {
                     chunksAwaitingBodies
                             .subSet(reply.getBodiesAfterPosition(), false, reply.getMatchedPosition(), true)

@@ -7,7 +7,6 @@ import dev.payoutdb.server.replication.LogFetcher;
 import dev.payoutdb.server.replication.SnapshotLoader;
 import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
-import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -27,11 +26,12 @@ final class Follower {
     private LogPoint durable = LogPoint.getDefaultInstance();
     private int peerIndex;
 
-    Follower(ShardContext context, Scope scope, KeyValueStore store, BooleanSupplier isBehindEvidence) {
+    Follower(ShardContext context, Scope scope, SnapshotLoader snapshotLoader, BooleanSupplier isBehindEvidence) {
         this.context = context;
         this.scope = scope;
         this.isBehindEvidence = isBehindEvidence;
-        fetcher = new LogFetcher(context, scope, new SnapshotLoader(context, scope, store), this::selectSource);
+        fetcher = new LogFetcher(context, scope, snapshotLoader, this::selectSource);
+        scope.onClose(snapshotLoader::cancel);
     }
 
     void start() {

@@ -21,6 +21,7 @@ import dev.payoutdb.server.reads.ReadHost;
 import dev.payoutdb.server.reads.ReadService;
 import dev.payoutdb.server.reconciliation.SourcePrefetch;
 import dev.payoutdb.server.replication.LogServer;
+import dev.payoutdb.server.replication.SnapshotLoader;
 import dev.payoutdb.server.replication.SnapshotServer;
 import dev.payoutdb.server.shard.Messenger;
 import dev.payoutdb.server.shard.Scope;
@@ -56,10 +57,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private static final long LONE_FENCE_TIMEOUT_MS = 5_000;
 
     private final ShardContext context;
-    private final KeyValueStore store;
+
     private final Scope nodeScope;
     private final LogServer logServer;
     private final SnapshotServer snapshotServer;
+    private final SnapshotLoader snapshotLoader;
     private final ReadService reads;
     private final FailureDetector detector;
     private final SourcePrefetch sourcePrefetch = new SourcePrefetch();
@@ -78,7 +80,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     public Node(Environment environment, LogStore logStore, KeyValueStore store) {
         int shard =
                 environment.getTopology().getProcess(environment.processName()).shard();
-        this.store = store;
+
         context = new ShardContext(
                 environment,
                 shard,
@@ -89,11 +91,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
         roleScope = context.createScope();
         logServer = new LogServer(
                 context,
-                // Only the primary knows whether a ledger or a region still needs the follower's data.
+                // Only the primary knows whether a ledger still needs the follower's data.
                 (peer, incarnation) -> primary != null && primary.mayReload(peer, incarnation),
                 () -> primary == null ? 0 : primary.getNodeTrimPosition(),
                 () -> primary != null && primary.holdsFetches());
         snapshotServer = new SnapshotServer(context, store);
+        snapshotLoader = new SnapshotLoader(context, nodeScope, store);
         reads = new ReadService(environment, shard, context.getState(), this);
         detector = new FailureDetector(context, nodeScope, this);
         statusPublisher = new StatusPublisher(context, this::getStatus);
@@ -121,8 +124,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     /** Ends all activity. The caller then waits for blocking work, and closes the stores. */
     public void stop() {
-        roleScope.close();
         nodeScope.close();
+        roleScope.close();
         context.stateMachine().stop();
         snapshotServer.closeAllSessions();
     }
@@ -161,7 +164,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private Follower becomeFollower() {
         beginRole();
         cancelRecoveryPreparation();
-        Follower started = new Follower(context, roleScope, store, detector::isBehindEvidence);
+        Follower started = new Follower(context, roleScope, snapshotLoader, detector::isBehindEvidence);
         follower = started;
         started.start();
         publishRole();

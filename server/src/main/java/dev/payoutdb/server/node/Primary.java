@@ -268,6 +268,11 @@ final class Primary implements WitnessRetention {
     }
 
     @Override
+    public long getReplicatedPosition() {
+        return followers.getReplicatedPosition();
+    }
+
+    @Override
     public long getTrimPosition(String witness) {
         return active
                 ? Math.max(
@@ -286,10 +291,7 @@ final class Primary implements WitnessRetention {
 
     /** Returns whether {@code follower} may replace its log and state with a snapshot. */
     boolean mayReload(String follower, long incarnation) {
-        return active
-                && incarnation == getIncarnation(follower)
-                && bodyRecovery.isSearched(follower)
-                && followers.mayReload(follower);
+        return active && incarnation == getIncarnation(follower) && bodyRecovery.isSearched(follower);
     }
 
     /** Returns the incarnation in the last message of a witness or a follower, or 0 if there was none. */

@@ -12,7 +12,6 @@ import dev.payoutdb.server.commit.Leadership;
 import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.server.shard.ShardContext;
 import dev.payoutdb.server.state.TokenCheck;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,26 +113,6 @@ public final class FollowerTracker {
     /** Returns the position that a node in each region, and the standby while it answers, has fsynced. */
     public long getReplicatedPosition() {
         return replicatedPosition;
-    }
-
-    /**
-     * Returns whether {@code follower} may discard its data to load a snapshot. The witnesses have trimmed on the word of the most advanced node of its region, so that node goes last.
-     */
-    public boolean mayReload(String follower) {
-        if (context.isInOwnSite(follower)) {
-            return true;
-        }
-        Comparator<String> byProgress =
-                Comparator.comparingLong(this::getDurablePosition).thenComparing(Comparator.reverseOrder());
-        List<String> neighbors = context.getPeerNodes().stream()
-                .filter(node -> !node.equals(follower)
-                        && context.getSite(node).equals(context.getSite(follower))
-                        && (isNew() || isReachable(node)))
-                .toList();
-        return isReachable(follower)
-                && (neighbors.isEmpty()
-                        || getDurablePosition(follower) == 0
-                        || neighbors.stream().anyMatch(node -> byProgress.compare(node, follower) > 0));
     }
 
     /** Returns whether a follower that has not reported may still be on its way to do so. */

@@ -57,8 +57,7 @@ public final class LogFetcher {
         boolean hasCapacity = context.getLog().getCommittedPosition()
                         - context.getState().getApplied().getPosition()
                 < MAX_UNAPPLIED_POSITIONS;
-        Optional<String> source =
-                hasCapacity && !context.getState().isReloading() ? sourceSelector.get() : Optional.empty();
+        Optional<String> source = hasCapacity && !snapshotLoader.isBusy() ? sourceSelector.get() : Optional.empty();
         if (source.isEmpty()) {
             nextFetch =
                     scope.schedule(hasCapacity ? context.getSetting(Setting.HEARTBEAT_INTERVAL_MS) : 10, this::fetch);
@@ -96,13 +95,15 @@ public final class LogFetcher {
     /** Uses any reply that continues the log, also a late one. */
     public void receive(String source, Envelope envelope) {
         FetchReply reply = envelope.getFetchReply();
-        if (context.getState().isReloading() || !reply.getPrevious().equals(context.getCommitted())) {
+        if (snapshotLoader.isBusy() || !reply.getPrevious().equals(context.getCommitted())) {
             return;
         }
         boolean isLatest = envelope.getRequestId() == requestId;
         if (reply.getResult() != FetchReply.Result.CHUNKS) {
-            if (isLatest) {
-                snapshotLoader.load(source, reply.getResult() == FetchReply.Result.DIVERGED);
+            if (isLatest && reply.getResult() == FetchReply.Result.DIVERGED) {
+                snapshotLoader.archiveDivergedData();
+            } else if (isLatest) {
+                snapshotLoader.load(source);
             }
             return;
         }

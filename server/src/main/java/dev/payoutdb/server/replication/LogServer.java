@@ -45,7 +45,7 @@ public final class LogServer implements StateListener {
     /**
      * Creates the server.
      *
-     * @param mayReload whether an incarnation of a follower may discard its data, because neither a ledger nor its region still needs it
+     * @param mayReload whether an incarnation of a follower may discard its data, because no ledger still needs it
      */
     public LogServer(
             ShardContext context,

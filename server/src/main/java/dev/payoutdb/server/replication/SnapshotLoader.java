@@ -1,6 +1,9 @@
 package dev.payoutdb.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.server.shard.Scope;
@@ -18,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a follower's state with a copy of another node's. The header is the last row, so a load that a crash
- * interrupts is recognized and discarded at the next start.
+ * Replaces a follower's state with a copy of another node's. The old state may be the last in its region, so it stays in
+ * use until the copy is complete and durable.
  */
 public final class SnapshotLoader {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
@@ -28,75 +31,118 @@ public final class SnapshotLoader {
     private static final int MAX_QUEUED_PAGES = 2;
 
     private final ShardContext context;
-    private final Scope scope;
+    private final Scope nodeScope;
     private final KeyValueStore store;
 
     /** Store operations, which run one at a time and in order. The first is running. */
     private final Deque<Runnable> storeTasks = new ArrayDeque<>();
 
+    /** Open while pages are read. */
+    private @Nullable Scope transfer;
+
     private @Nullable Runnable deferredRequest;
 
-    public SnapshotLoader(ShardContext context, Scope scope, KeyValueStore store) {
+    public SnapshotLoader(ShardContext context, Scope nodeScope, KeyValueStore store) {
         this.context = context;
-        this.scope = scope;
+        this.nodeScope = nodeScope;
         this.store = store;
+        nodeScope.onClose(this::endTransfer);
     }
 
-    /**
-     * Discards the state and the log, and loads those of {@code source}. If that fails, the node is left empty.
-     *
-     * @param isDiverged whether the node has records that a forced failover discarded, which are then archived
-     */
-    void load(String source, boolean isDiverged) {
-        LOG.info("Loading a snapshot from node={}, diverged={}", source, isDiverged);
+    boolean isBusy() {
+        return transfer != null || !storeTasks.isEmpty() || context.getState().isReloading();
+    }
+
+    /** Archives the log and the state, which have records that a forced failover discarded, and leaves the node empty. */
+    void archiveDivergedData() {
+        LOG.info("Archiving the log and the state, which diverged at a forced failover");
         ShardLog log = context.getLog();
-        log.archiveAfter(isDiverged ? log.getBase().getPosition() : log.getCommittedPosition());
-        SnapshotRead read = SnapshotRead.newBuilder()
-                .setSnapshotId(context.environment().createRandomId())
-                .build();
-        context.stateMachine()
-                .beginReload(() -> context.logStore().sync(scope.guard(() -> {
-                    runOnStore(() -> store.clear(isDiverged), () -> {});
-                    requestPage(source, read, 1);
-                })));
+        log.archiveAfter(log.getBase().getPosition());
+        // The log goes first, because it would otherwise be applied to the empty state after a crash.
+        context.stateMachine().beginReload(() -> {
+            log.reset(LogPoint.getDefaultInstance());
+            context.logStore().sync(nodeScope.guard(() -> installStaged(true)));
+        });
+    }
+
+    void load(String source) {
+        LOG.info("Loading a snapshot from node={}", source);
+        transfer = context.createScope();
+        requestPage(
+                source,
+                SnapshotRead.newBuilder()
+                        .setSnapshotId(context.environment().createRandomId())
+                        .build(),
+                1);
+    }
+
+    /** Gives up a load that is not complete yet. */
+    public void cancel() {
+        if (transfer != null) {
+            endTransfer();
+            runOnStore(store::discardStaged, () -> {});
+        }
+    }
+
+    private void endTransfer() {
+        if (transfer != null) {
+            transfer.close();
+        }
+        transfer = null;
+        deferredRequest = null;
     }
 
     private void requestPage(String source, SnapshotRead read, int attempt) {
-        scope.request(
-                source,
-                context.createMessage().setSnapshotRead(read),
-                PAGE_TIMEOUT_MS,
-                reply -> receivePage(source, reply.getSnapshotPage()),
-                () -> {
-                    if (attempt < MAX_ATTEMPTS_PER_PAGE) {
-                        requestPage(source, read, attempt + 1);
-                    } else {
-                        abandonLoad(source);
-                    }
-                });
+        requireNonNull(transfer)
+                .request(
+                        source,
+                        context.createMessage().setSnapshotRead(read),
+                        PAGE_TIMEOUT_MS,
+                        reply -> receivePage(source, reply.getSnapshotPage()),
+                        () -> {
+                            if (attempt < MAX_ATTEMPTS_PER_PAGE) {
+                                requestPage(source, read, attempt + 1);
+                            } else {
+                                abandonLoad(source, "it does not answer");
+                            }
+                        });
     }
 
     private void receivePage(String source, SnapshotPage page) {
-        if (page.getExpired()) {
-            abandonLoad(source);
+        if (page.getExpired() || page.getLast()) {
+            abandonLoad(source, "the snapshot has expired or is empty");
             return;
         }
-        if (page.getKeysCount() > 0) {
-            runOnStore(() -> store.write(toMutations(page)), () -> {});
-        }
+        runOnStore(() -> store.writeStaged(toMutations(page)), () -> {});
+        ByteString lastKey = page.getKeysList().getLast();
         // The header completes the copy. Asking for a further page would discard it if the source died now.
-        if (page.getLast()
-                || ShardState.isHeaderKey(page.getKeysList().getLast().toByteArray())) {
-            runOnStore(store::flush, context.stateMachine()::finishReload);
+        if (ShardState.isHeaderKey(lastKey.toByteArray())) {
+            completeLoad(
+                    source, ShardState.parseAppliedPosition(page.getValuesList().getLast()));
             return;
         }
-        ByteString nextKey = page.getKeysList().getLast().concat(ByteString.copyFrom(new byte[] {0}));
         SnapshotRead next = SnapshotRead.newBuilder()
                 .setSnapshotId(page.getSnapshotId())
-                .setStartKey(nextKey)
+                .setStartKey(lastKey.concat(ByteString.copyFrom(new byte[] {0})))
                 .build();
         deferredRequest = () -> requestPage(source, next, 1);
         requestIfCapacity();
+    }
+
+    private void completeLoad(String source, long snapshotPosition) {
+        ShardLog log = context.getLog();
+        // The source may have restarted from an old disk since it asked for the load.
+        if (snapshotPosition <= log.getCommittedPosition()) {
+            abandonLoad(source, "this node already has position=" + snapshotPosition);
+            return;
+        }
+        endTransfer();
+        log.archiveAfter(log.getCommittedPosition());
+        context.stateMachine().beginReload(() -> installStaged(false));
+    }
+
+    private void installStaged(boolean archive) {
+        runOnStore(() -> store.installStaged(archive), context.stateMachine()::finishReload);
     }
 
     private void requestIfCapacity() {
@@ -107,13 +153,13 @@ public final class SnapshotLoader {
         }
     }
 
-    private void abandonLoad(String source) {
-        LOG.warn("The snapshot from node={} failed, and will start again", source);
-        runOnStore(() -> store.clear(false), context.stateMachine()::finishReload);
+    private void abandonLoad(String source, String reason) {
+        LOG.warn("Giving up the snapshot from node={}: {}", source, reason);
+        cancel();
     }
 
     private void runOnStore(Runnable work, Runnable onComplete) {
-        storeTasks.add(() -> context.environment().loop().executeBlocking(work, scope.guard(() -> {
+        storeTasks.add(() -> context.environment().loop().executeBlocking(work, nodeScope.guard(() -> {
             storeTasks.removeFirst();
             if (!storeTasks.isEmpty()) {
                 storeTasks.getFirst().run();

@@ -2,9 +2,12 @@ package dev.payoutdb.server.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredBatch;
@@ -45,8 +48,8 @@ public final class ShardState implements StateView {
         this.shard = shard;
         if (store.get(StateTables.HEADER_KEY) == null
                 && !store.scan(new byte[0], StateTables.HEADER_KEY, 1).isEmpty()) {
-            // A crash interrupted a snapshot load.
-            store.clear(false);
+            // Releases up to 0.2.0 loaded a snapshot in place, and a crash interrupted one.
+            store.installStaged(false);
         }
         load();
     }
@@ -59,6 +62,11 @@ public final class ShardState implements StateView {
     /** Returns whether {@code key} is that of the header, which sorts after every other row of the store. */
     public static boolean isHeaderKey(byte[] key) {
         return Arrays.equals(key, StateTables.HEADER_KEY);
+    }
+
+    /** Returns the applied position in the value of a header row. */
+    public static long parseAppliedPosition(ByteString header) {
+        return Protos.parse(StateHeader.parser(), header).getApplied().getPosition();
     }
 
     private void load() {

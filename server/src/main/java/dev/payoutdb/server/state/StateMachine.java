@@ -266,12 +266,12 @@ public final class StateMachine {
         }
     }
 
-    /** Empties the log, and runs {@code onIdle} once nothing uses the store, whose rows the caller then replaces. */
+    /** Stops applying the log, and runs {@code onIdle} once nothing uses the store, whose rows the caller then replaces. */
     public void beginReload(Runnable onIdle) {
         stopSpeculation();
         pipeline.close();
         state.beginReload();
-        log.reset(LogPoint.getDefaultInstance());
+
         if (writing) {
             idleWaiters.add(onIdle);
         } else {
@@ -284,6 +284,7 @@ public final class StateMachine {
         state.finishReload();
         alignLog();
         List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
+        commitThrough(0);
     }
 
     public void stop() {

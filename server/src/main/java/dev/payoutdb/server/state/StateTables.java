@@ -20,7 +20,7 @@ import java.util.function.Function;
 final class StateTables {
     static final int FORMAT_VERSION = 1;
 
-    /** Sorts after every table, so that a snapshot that was loaded only in part has no header. */
+    /** Sorts after every table, so that it completes a snapshot. */
     static final byte[] HEADER_KEY = {'z'};
 
     static final char ACCOUNT_PREFIX = 'a';

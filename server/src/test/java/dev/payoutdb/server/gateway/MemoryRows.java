@@ -53,9 +53,18 @@ final class MemoryRows implements KeyValueStore {
     }
 
     @Override
-    public void clear(boolean archive) {
-        rows.clear();
-        flush();
+    public void writeStaged(Iterable<Mutation> mutations) {
+        throw new UnsupportedOperationException("The gateway loads no snapshots");
+    }
+
+    @Override
+    public void discardStaged() {
+        throw new UnsupportedOperationException("The gateway loads no snapshots");
+    }
+
+    @Override
+    public void installStaged(boolean archive) {
+        throw new UnsupportedOperationException("The gateway loads no snapshots");
     }
 
     @Override

@@ -122,6 +122,7 @@ final class ObservedLogStore implements LogStore {
             log.trimThrough(position);
             if (log.getBase().getPosition() > basePosition) {
                 monitor.countPath(isNode ? "node.trimmed" : "witness.trimmed");
+                checkBase();
             }
         }
 
@@ -129,6 +130,14 @@ final class ObservedLogStore implements LogStore {
         public void reset(LogPoint base) {
             monitor.countPath(isNode ? "node.log-reset" : "witness.log-reset");
             log.reset(base);
+            checkBase();
+        }
+
+        private void checkBase() {
+            if (!isNode) {
+                monitor.checkWitnessBase(
+                        disk.processName(), shard, log.getBase().getPosition());
+            }
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.server.state.ShardState;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Trace;
 import java.util.Locale;
@@ -33,10 +34,13 @@ final class PathCounter {
             }
             case SNAPSHOT_PAGE -> {
                 SnapshotPage page = envelope.getSnapshotPage();
-                trace.countPath(
-                        page.getExpired()
-                                ? "snapshot.expired"
-                                : page.getLast() ? "snapshot.last-page" : "snapshot.page");
+                if (page.getKeysCount() == 0) {
+                    trace.countPath(page.getExpired() ? "snapshot.expired" : "snapshot.empty");
+                } else {
+                    boolean hasHeader =
+                            ShardState.isHeaderKey(page.getKeysList().getLast().toByteArray());
+                    trace.countPath(hasHeader ? "snapshot.last-page" : "snapshot.page");
+                }
             }
             case CHUNK_PAGE ->
                 trace.countPath(envelope.getChunkPage().getRefused() ? "chunk-read.refused" : "chunk-read.page");

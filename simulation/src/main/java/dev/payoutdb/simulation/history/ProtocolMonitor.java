@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.Handover;
@@ -33,6 +34,7 @@ public final class ProtocolMonitor {
     private final Topology topology;
     private final List<ShardHistory> histories = new ArrayList<>();
     private final List<WitnessReplies> witnessReplies = new ArrayList<>();
+    private final List<RegionProgress> regions = new ArrayList<>();
     private final Map<Long, Long> firstPullNanosByIncarnation = new HashMap<>();
 
     public ProtocolMonitor(World world, Topology topology) {
@@ -42,6 +44,7 @@ public final class ProtocolMonitor {
             histories.add(new ShardHistory(world, shard, topology.isManualSignOff()));
             histories.getLast().addCommitObserver(record -> PathCounter.countRecord(world.trace(), record));
             witnessReplies.add(new WitnessReplies());
+            regions.add(new RegionProgress(topology.getNodes(shard)));
         }
     }
 
@@ -105,6 +108,9 @@ public final class ProtocolMonitor {
                                     world.scheduler().getNowNanos());
                 }
             }
+            case FOLLOWER_REPORT ->
+                recordFsynced(source, shard, envelope.getFollowerReport().getDurable());
+            case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {
                 for (LogChunk chunk : envelope.getFetchReply().getChunksList()) {
                     verifyCommitted(packet, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
@@ -161,6 +167,7 @@ public final class ProtocolMonitor {
         if (!history.recordCommit(nodeName, point)) {
             return;
         }
+        recordFsynced(nodeName, shard, point);
         WitnessReplies replies = witnessReplies.get(shard);
         KnownChunk chunk = history.getChunk(point);
         verify(
@@ -187,6 +194,22 @@ public final class ProtocolMonitor {
                 nodeName,
                 point,
                 chunk.getBodyHolders());
+    }
+
+    void checkWitnessBase(String witnessName, int shard, long basePosition) {
+        regions.get(shard).verifyDiscard(witnessName, shard, basePosition);
+    }
+
+    private void recordFsynced(String nodeName, int shard, LogPoint point) {
+        regions.get(shard).recordFsynced(topology.getProcess(nodeName).site(), point.getPosition());
+    }
+
+    private void recordExemptions(int shard, CoordinatorRequest request) {
+        if (request.getDeclareSite().getLost()) {
+            regions.forEach(region -> region.exemptSite(request.getDeclareSite().getSite()));
+        } else if (request.getTakeEpoch().getRecord().getForcedEpoch() > 0) {
+            regions.get(shard).exemptAllSites();
+        }
     }
 
     void countPath(String pathName) {

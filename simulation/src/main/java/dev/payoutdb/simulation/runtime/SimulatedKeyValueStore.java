@@ -25,6 +25,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     /** For each unflushed write, oldest first, the mutations that revert it. */
     private final List<List<Mutation>> undoLog = new ArrayList<>();
 
+    private final List<Mutation> stagedMutations = new ArrayList<>();
     private int openSnapshotCount;
 
     public SimulatedKeyValueStore(SeededRandom random, StorageFaults faults) {
@@ -81,11 +82,24 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     }
 
     @Override
-    public void clear(boolean archive) {
+    public void writeStaged(Iterable<Mutation> mutations) {
         faults.checkPower();
-        checkState(openSnapshotCount == 0, "Cleared the store with openSnapshotCount=%s", openSnapshotCount);
+        mutations.forEach(stagedMutations::add);
+    }
+
+    @Override
+    public void discardStaged() {
+        faults.checkPower();
+        stagedMutations.clear();
+    }
+
+    @Override
+    public void installStaged(boolean archive) {
+        checkState(openSnapshotCount == 0, "Replaced the rows with openSnapshotCount=%s", openSnapshotCount);
+        flush();
         rows.clear();
-        undoLog.clear();
+        applyMutations(stagedMutations);
+        stagedMutations.clear();
     }
 
     @Override
@@ -96,6 +110,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     public void crash() {
         revertWrites(undoLog.subList(random.nextBoolean() ? 0 : random.nextInt(undoLog.size() + 1), undoLog.size()));
         undoLog.clear();
+        stagedMutations.clear();
         openSnapshotCount = 0;
     }
 

@@ -293,6 +293,21 @@ abstract class Scenario {
         return awaitPayout(key, payout -> payout.getGapStatus() == status);
     }
 
+    /** Leaves a primary whose log begins after the end of both nodes in west. Returns the stall of west. */
+    PacketFilter promoteReloadedReplicaWhileWestLags() {
+        writePayouts(3);
+        cluster.runFor(2_000);
+        PacketFilter stall = network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+        writePayouts(3);
+        eastReplica.destroy();
+        eastReplica.start();
+        cluster.runFor(3_000);
+        awaitPromotionAfter(() -> operator.switchOver(0, eastReplica.getName()));
+        cluster.runFor(3_000);
+        return stall;
+    }
+
     static void assertRefused(Result<?> result) {
         assertThat(Results.findErrorCode(result).orElse(null))
                 .as("error code of %s", result)

@@ -171,59 +171,6 @@ class WitnessQuorumTest extends Scenario {
     }
 
     @SeededTest
-    void keepsOneCopyInARegionWhileItsNodesLoadSnapshots(long seed) {
-        start(seed, createEagerTrimming());
-        PacketFilter stall = promoteReloadedReplicaWhileWestLags();
-        String key = writePayout();
-        PacketFilter snapshots = network.dropPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_PAGE));
-        stall.remove();
-        awaitMatch(snapshots);
-        cluster.runFor(3_000);
-        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
-        awaitPromotionAfter(snapshots::remove);
-        readPayout(key);
-    }
-
-    @SeededTest
-    void keepsASnapshotWhoseSourceIsLostAfterTheLastRow(long seed) {
-        start(seed, createEagerTrimming());
-        String key = writePayouts(3).getFirst();
-        cluster.runFor(2_000);
-        network.dropPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_PAGE)
-                && packet.envelope().getSnapshotPage().getKeysCount() == 0);
-        List<Packet> pages = recordPackets(matchTo(standby, MessageCase.SNAPSHOT_PAGE));
-        westReplica.destroy();
-        standby.destroy();
-        standby.start();
-        runUntil("the rows are sent", () -> !pages.isEmpty());
-        cluster.runFor(500);
-        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::destroy));
-        readPayout(key);
-    }
-
-    @SeededTest
-    void neverJoinsThePagesOfTwoSnapshots(long seed) {
-        start(seed, createEagerTrimming().set(Setting.PAGE_BYTES, 1));
-        writePayouts(3);
-        cluster.runFor(2_000);
-        PacketFilter firstPages = network.holdPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_PAGE));
-        List<Packet> reads = recordPackets(packet -> packet.hasKind(MessageCase.SNAPSHOT_READ));
-        eastReplica.destroy();
-        eastReplica.start();
-        awaitMatch(firstPages);
-        eastReplica.getLoop().setPaused(true);
-        firstPages.remove();
-        awaitPromotionAfter(() -> restart(firstPrimary));
-        String accountId =
-                getModel().getAccountIds().stream().sorted().findFirst().orElseThrow();
-        write(createSession(), clients.createRequest(accountId));
-        cluster.runFor(1_000);
-        network.route(reads.getFirst());
-        cluster.runFor(10);
-        eastReplica.getLoop().setPaused(false);
-    }
-
-    @SeededTest
     void resetsAWitnessThatCommitsNeedBeforeItsBodiesAreSearched(long seed) {
         start(seed, createEagerTrimming());
         setBankConnected(false);
@@ -314,21 +261,6 @@ class WitnessQuorumTest extends Scenario {
         cluster.runFor(3_000);
         assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.UNRESOLVED);
         return key;
-    }
-
-    /** Leaves a primary whose log begins after the end of both nodes in west. Returns the stall of west. */
-    private PacketFilter promoteReloadedReplicaWhileWestLags() {
-        writePayouts(3);
-        cluster.runFor(2_000);
-        PacketFilter stall = network.dropPackets(packet ->
-                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
-        writePayouts(3);
-        eastReplica.destroy();
-        eastReplica.start();
-        cluster.runFor(3_000);
-        awaitPromotionAfter(() -> operator.switchOver(0, eastReplica.getName()));
-        cluster.runFor(3_000);
-        return stall;
     }
 
     /** Only the east witness has {@code key}. Without it no promotion may happen, and with it the payout is found. */

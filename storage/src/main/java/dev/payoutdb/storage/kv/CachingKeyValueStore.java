@@ -111,13 +111,23 @@ public final class CachingKeyValueStore implements KeyValueStore {
     }
 
     @Override
-    public void clear(boolean archive) {
+    public void writeStaged(Iterable<Mutation> mutations) {
+        store.writeStaged(mutations);
+    }
+
+    @Override
+    public void discardStaged() {
+        store.discardStaged();
+    }
+
+    @Override
+    public void installStaged(boolean archive) {
         advanceWriteSequence();
         try {
             synchronized (cache) {
                 cache.clear();
             }
-            store.clear(archive);
+            store.installStaged(archive);
         } finally {
             advanceWriteSequence();
         }

@@ -29,11 +29,20 @@ public interface KeyValueStore extends AutoCloseable {
     Snapshot createSnapshot();
 
     /**
-     * Durably removes all rows, blocking. The caller has no open snapshot and no concurrent call.
+     * Applies {@code mutations} to the staged rows, a second set that no read sees and that a crash discards. No two calls
+     * that concern staged rows may overlap.
+     */
+    void writeStaged(Iterable<Mutation> mutations);
+
+    void discardStaged();
+
+    /**
+     * Replaces all rows with the staged ones, atomically and durably, blocking. Without staged rows it empties the store.
+     * The caller has no open snapshot and no concurrent call.
      *
      * @param archive whether to keep the old files aside for an operator
      */
-    void clear(boolean archive);
+    void installStaged(boolean archive);
 
     @Override
     void close();

@@ -3,14 +3,10 @@ package dev.payoutdb.storage.kv;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import dev.payoutdb.storage.disk.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,24 +28,24 @@ import org.rocksdb.WriteBatch;
  * memtable, and atomic flushes enter the manifest in order.
  */
 public final class RocksKeyValueStore implements KeyValueStore {
-    private static final String CURRENT_NAME = "current";
-    private static final String DISCARDED_NAME = "discarded";
-
     @FunctionalInterface
     private interface Operation<T extends @Nullable Object> {
-        T run(RocksDB database) throws RocksDBException;
+        T run(RocksDB database) throws IOException, RocksDBException;
     }
 
     private final Path directory;
+    private final RocksDirectories directories;
     private final RocksOptions options = new RocksOptions();
     /** Held exclusively to close the database, because a call on a closed native handle would crash the JVM. */
     private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
     private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
     private @Nullable RocksDB database;
+    private volatile @Nullable RocksDB stagedDatabase;
 
     private RocksKeyValueStore(Path directory) {
         this.directory = directory;
+        directories = new RocksDirectories(directory);
     }
 
     /** Opens the store in {@code directory}, or creates an empty one. One process at a time can open it. */
@@ -78,29 +74,37 @@ public final class RocksKeyValueStore implements KeyValueStore {
     @Override
     public void write(Iterable<Mutation> mutations) {
         runOperation("write", handle -> {
-            try (WriteBatch batch = new WriteBatch()) {
-                for (Mutation mutation : mutations) {
-                    byte[] value = mutation.value();
-                    if (value == null) {
-                        batch.delete(mutation.key());
-                    } else {
-                        batch.put(mutation.key(), value);
-                    }
-                }
-                handle.write(options.getWriteOptions(), batch);
-            }
+            writeBatch(handle, mutations);
             return true;
         });
+    }
+
+    private void writeBatch(RocksDB handle, Iterable<Mutation> mutations) throws RocksDBException {
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Mutation mutation : mutations) {
+                byte[] value = mutation.value();
+                if (value == null) {
+                    batch.delete(mutation.key());
+                } else {
+                    batch.put(mutation.key(), value);
+                }
+            }
+            handle.write(options.getWriteOptions(), batch);
+        }
     }
 
     @Override
     public void flush() {
         runOperation("flush", handle -> {
-            try (FlushOptions flushOptions = new FlushOptions()) {
-                handle.flush(flushOptions.setWaitForFlush(true));
-            }
+            flushMemtables(handle);
             return true;
         });
+    }
+
+    private static void flushMemtables(RocksDB handle) throws RocksDBException {
+        try (FlushOptions flushOptions = new FlushOptions()) {
+            handle.flush(flushOptions.setWaitForFlush(true));
+        }
     }
 
     @Override
@@ -147,18 +151,42 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
 
     @Override
-    public void clear(boolean archive) {
+    public void writeStaged(Iterable<Mutation> mutations) {
+        runOperation("write", _ -> {
+            RocksDB staged = stagedDatabase;
+            if (staged == null) {
+                staged = RocksDB.open(
+                        options.getDatabaseOptions(), directories.createStaged().toString());
+                stagedDatabase = staged;
+            }
+            writeBatch(staged, mutations);
+            return true;
+        });
+    }
+
+    @Override
+    public void discardStaged() {
+        runOperation("discard the staged rows of", _ -> {
+            closeStagedDatabase();
+            directories.deleteStaged();
+            return true;
+        });
+    }
+
+    @Override
+    public void installStaged(boolean archive) {
         handleLock.writeLock().lock();
         try {
-            checkState(database != null, "The key-value store in directory=%s is closed", directory);
-            closeDatabase();
-            // One rename removes all rows, so a crash cannot leave a part of them.
-            Path target = archive ? chooseArchivePath() : directory.resolve(DISCARDED_NAME);
-            Files.move(directory.resolve(CURRENT_NAME), target, StandardCopyOption.ATOMIC_MOVE);
-            Directories.syncDirectory(directory);
-            openDatabase();
-        } catch (IOException | RocksDBException e) {
-            throw wrapFailure("clear", e);
+            runOperation("replace", _ -> {
+                RocksDB staged = stagedDatabase;
+                if (staged != null) {
+                    flushMemtables(staged);
+                }
+                closeDatabases();
+                directories.retireCurrent(archive);
+                openDatabase();
+                return true;
+            });
         } finally {
             handleLock.writeLock().unlock();
         }
@@ -169,7 +197,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     public void close() {
         handleLock.writeLock().lock();
         try {
-            closeDatabase();
+            closeDatabases();
         } catch (RocksDBException e) {
             throw wrapFailure("close", e);
         } finally {
@@ -179,30 +207,29 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
 
     private void openDatabase() throws IOException, RocksDBException {
-        Path current = directory.resolve(CURRENT_NAME);
-        Directories.createPrivateDirectory(current);
-        database = RocksDB.open(options.getDatabaseOptions(), current.toString());
-        Path discarded = directory.resolve(DISCARDED_NAME);
-        if (Files.exists(discarded)) {
-            MoreFiles.deleteRecursively(discarded, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
+        database = RocksDB.open(
+                options.getDatabaseOptions(), directories.prepareCurrent().toString());
     }
 
-    private void closeDatabase() throws RocksDBException {
+    private void closeDatabases() throws RocksDBException {
         RocksDB handle = database;
         if (handle != null) {
             List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
             database = null;
-            handle.closeE();
+            try {
+                closeStagedDatabase();
+            } finally {
+                handle.closeE();
+            }
         }
     }
 
-    private Path chooseArchivePath() {
-        int number = 1;
-        while (Files.exists(directory.resolve("archive-" + number))) {
-            number++;
+    private void closeStagedDatabase() throws RocksDBException {
+        RocksDB staged = stagedDatabase;
+        if (staged != null) {
+            stagedDatabase = null;
+            staged.closeE();
         }
-        return directory.resolve("archive-" + number);
     }
 
     private <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
@@ -213,7 +240,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
                 throw new IllegalStateException("The key-value store in directory=%s is closed".formatted(directory));
             }
             return operation.run(handle);
-        } catch (RocksDBException e) {
+        } catch (IOException | RocksDBException e) {
             throw wrapFailure(name, e);
         } finally {
             handleLock.readLock().unlock();

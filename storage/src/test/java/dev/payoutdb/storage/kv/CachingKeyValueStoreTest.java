@@ -26,7 +26,7 @@ class CachingKeyValueStoreTest {
                 random.nextBytes(value);
                 store.write(List.of(new Mutation(createRandomKey(random), random.nextInt(8) == 0 ? null : value)));
                 if (step % 10_000 == 0) {
-                    store.clear(false);
+                    store.installStaged(false);
                 }
                 byte[] key = createRandomKey(random);
                 assertThat(store.get(key)).as("step=%d", step).isEqualTo(uncached.get(key));
@@ -43,7 +43,7 @@ class CachingKeyValueStoreTest {
             assertThat(store.get(encodeKey("a-read"))).isEqualTo(value);
             store.write(List.of(new Mutation(encodeKey("a-written"), value), new Mutation(encodeKey("b"), value)));
 
-            uncached.clear(false);
+            uncached.installStaged(false);
 
             assertThat(store.get(encodeKey("a-read"))).isEqualTo(value);
             assertThat(store.get(encodeKey("a-written"))).isEqualTo(value);

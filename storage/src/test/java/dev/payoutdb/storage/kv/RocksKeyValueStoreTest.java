@@ -68,12 +68,57 @@ class RocksKeyValueStoreTest {
     }
 
     @Test
-    void clearRemovesRowsAndArchivesOnRequest() {
+    void showsStagedRowsOnlyOnceTheyAreInstalled() {
+        try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+            store.write(createRow(1));
+            store.writeStaged(createRow(2));
+            store.discardStaged();
+            store.writeStaged(createRow(3));
+            store.writeStaged(createRow(4));
+            assertThat(listKeys(store)).containsExactly(1);
+
+            store.installStaged(false);
+
+            assertThat(listKeys(store)).containsExactly(3, 4);
+        }
+    }
+
+    @Test
+    void keepsTheOldRowsUnlessAnInterruptedInstallationHadMovedThemAway() throws IOException {
+        for (boolean wasMoved : List.of(false, true)) {
+            Path root = directory.resolve("moved-" + wasMoved);
+            try (KeyValueStore store = RocksKeyValueStore.open(root)) {
+                store.write(createRow(1));
+                store.writeStaged(createRow(2));
+            }
+            if (wasMoved) {
+                Files.move(root.resolve("current"), root.resolve("discarded"));
+            }
+
+            try (KeyValueStore store = RocksKeyValueStore.open(root)) {
+                assertThat(listKeys(store)).containsExactly(wasMoved ? 2 : 1);
+            }
+            assertThat(root.toFile().list()).doesNotContain("staged", "discarded");
+        }
+    }
+
+    private static List<Mutation> createRow(int key) {
+        return List.of(new Mutation(new byte[] {(byte) key}, new byte[] {0}));
+    }
+
+    private static List<Integer> listKeys(KeyValueStore store) {
+        return store.scan(FIRST_KEY, LAST_KEY, 10).stream()
+                .map(row -> (int) row.key()[0])
+                .toList();
+    }
+
+    @Test
+    void installingNothingRemovesRowsAndArchivesOnRequest() {
         KeyValueStore store = RocksKeyValueStore.open(directory);
         for (boolean archive : List.of(false, true)) {
-            store.write(List.of(new Mutation(new byte[] {1}, new byte[] {2})));
-            store.clear(archive);
-            assertThat(store.scan(FIRST_KEY, LAST_KEY, 10)).isEmpty();
+            store.write(createRow(1));
+            store.installStaged(archive);
+            assertThat(listKeys(store)).isEmpty();
         }
         assertThatThrownBy(() -> RocksKeyValueStore.open(directory)).isInstanceOf(UncheckedIOException.class);
         store.close();

@@ -1,0 +1,73 @@
+package dev.payoutdb.storage.kv;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.payoutdb.storage.disk.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** The directories of one store: the database in use, a staged one that will replace it, and those that it replaced. */
+final class RocksDirectories {
+    private final Path root;
+    private final Path current;
+    private final Path staged;
+    private final Path discarded;
+
+    RocksDirectories(Path root) {
+        this.root = root;
+        current = root.resolve("current");
+        staged = root.resolve("staged");
+        discarded = root.resolve("discarded");
+    }
+
+    /** Completes or undoes a replacement that a crash interrupted, and returns the directory of the database in use. */
+    Path prepareCurrent() throws IOException {
+        if (!Files.exists(current) && Files.exists(staged)) {
+            moveDurably(staged, current);
+        }
+        deleteStaged();
+        deleteIfExists(discarded);
+        Directories.createPrivateDirectory(current);
+        return current;
+    }
+
+    Path createStaged() throws IOException {
+        Directories.createPrivateDirectory(staged);
+        return staged;
+    }
+
+    void deleteStaged() throws IOException {
+        if (Files.exists(staged)) {
+            // One rename removes all files, so a crash cannot bring back a part of them.
+            deleteIfExists(discarded);
+            moveDurably(staged, discarded);
+            deleteIfExists(discarded);
+        }
+    }
+
+    /** Commits a replacement by moving the closed database away. The staged one must be durable and closed. */
+    void retireCurrent(boolean archive) throws IOException {
+        moveDurably(current, archive ? chooseArchivePath() : discarded);
+    }
+
+    private Path chooseArchivePath() {
+        int number = 1;
+        while (Files.exists(root.resolve("archive-" + number))) {
+            number++;
+        }
+        return root.resolve("archive-" + number);
+    }
+
+    private void moveDurably(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        Directories.syncDirectory(root);
+    }
+
+    private static void deleteIfExists(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+}
