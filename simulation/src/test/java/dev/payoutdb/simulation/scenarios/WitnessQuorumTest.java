@@ -159,15 +159,21 @@ class WitnessQuorumTest extends Scenario {
     @SeededTest
     void copiesTheGapFromWitnessesThatHaveTrimmedDifferentAmounts(long seed) {
         start(seed, createEagerTrimming());
-        promoteReloadedReplicaWhileWestLags();
-        Machine west = getWitness(Site.WEST);
-        west.destroy();
-        west.start();
+        PacketFilter stall = stallReplication();
+        network.dropPackets(matchTo(westReplica, MessageCase.FETCH_REPLY));
+        String trimmedKey = writePayout();
         cluster.runFor(2_000);
-        String key = writePayout();
-        cluster.runFor(1_000);
+        // The central witness learns neither of the trim nor of the second payout.
+        network.dropPackets(matchTo(getWitness(Site.CENTRAL), MessageCase.WITNESS_APPEND));
+        stall.remove();
+        cluster.runFor(3_000);
+        stallReplication();
+        String lastKey = writePayout();
+        standby.destroy();
+
         awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::destroy));
-        readPayout(key);
+
+        assertThat(getNewestLedger().getKeys()).containsExactly(trimmedKey, lastKey);
     }
 
     @SeededTest
