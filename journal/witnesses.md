@@ -50,3 +50,46 @@ A test that loses east expected 1,240 reconstructed and 186 unresolved entries. 
 bodies too. The system was right, and the test's premise was not. Accepting either result would have stopped testing
 unresolved entries on a slow machine. So the 30 ms became the setting `body_timeout_ms`, which that test and the demo
 raise to 10 s. Their assertions are unchanged.
+
+## A witness behind the primary's base
+
+Seeds 64202 and 42103 lost acknowledged payouts. A primary refilled witnesses only from its own log, and restarted one that was
+behind that log at the log's base. That is harmless for a base that trimming made, since each region has passed it. But a base
+can also come from a snapshot (64202), or from a state that was flushed ahead of its log before a power cut (42103), and then
+it can lie beyond the other region. Two such resets and the loss of the primary's region left no copy of the records in between.
+The limit was known, and was mistaken for a cost in availability: "needs a forced failover" is data loss.
+
+| Option | Verdict |
+|---|---|
+| Refuse the reset until each region has passed the base | A deadlock. Followers catch up only from an active primary, which needs a commit, which may need that witness. |
+| Reset, but withhold the readmission until then | The status is honest, and the evidence is still gone. A lagging witness would also need a log with a hole, and the seal a union of ranges. |
+| A snapshot carries the log back to the witnesses' base | It does not cover the power cut, and a node that has the state but not yet that log could not stand. |
+| The candidate prepends the older evidence to its own log | Every failover pays for a rare case, and followers must then not be served those chunks, which have no bodies. |
+| **The primary forwards the evidence from another witness** | Chosen. No message or stored format changes, and the invariant is simple: every witness's log is contiguous from a position that each region has. |
+
+`WitnessRefill` skips to the base only with a proof: the followers' reports, or another witness that has trimmed that far.
+Otherwise it copies from a witness that has the base, twelve pages for each rejection, so it keeps no state between steps and
+starts again from whatever the witness reports. If the only such witness is silent, it waits. It gives the evidence up only if
+both others answer without it, or in a forced epoch.
+
+The random seeds had found this twice in 100,000, because the loss needs two resets and then a region's death within seconds.
+The monitor now checks each trim and reset against what the regions have reported, so that one early reset fails a seed.
+
+## A region's only copy during a snapshot load
+
+A node used to erase its state before it loaded a snapshot. The primary therefore let a region's most advanced node go last, which
+did nothing for a region with one reachable node: losing the primary's region during that load lost the whole shard.
+
+| Option | Verdict |
+|---|---|
+| Never reload a region's only node | It never catches up, and the witnesses fill. |
+| Fetch the missing log from another follower | Often none has it. |
+| **Load into a second database, and swap directories** | Chosen. It needs disk for two states, and up to 48 MiB of memtables during the load. |
+
+The primary's ordering rule is gone with it, and a loading node still answers reads within their budgets and can still stand.
+Two cases came up while writing it. The source may restart from an old disk between its order and the first page, so a snapshot
+that is not ahead of the node's own log is refused. A node that diverged at a forced failover still erases its data first, since it
+would otherwise keep answering from the abandoned history.
+
+The coverage path `snapshot.last-page` disappeared with this change. Since loads end at the header row, only empty snapshots had reached
+it, so it had stopped meaning that a load completes. It now counts the page with the header.

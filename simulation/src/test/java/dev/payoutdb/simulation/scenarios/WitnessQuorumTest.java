@@ -164,7 +164,8 @@ class WitnessQuorumTest extends Scenario {
         String trimmedKey = writePayout();
         cluster.runFor(2_000);
         // The central witness learns neither of the trim nor of the second payout.
-        network.dropPackets(matchTo(getWitness(Site.CENTRAL), MessageCase.WITNESS_APPEND));
+        network.dropPackets(matchTo(getWitness(Site.CENTRAL), MessageCase.WITNESS_APPEND)
+                .and(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)));
         stall.remove();
         cluster.runFor(3_000);
         stallReplication();
