@@ -35,6 +35,8 @@ public final class ProtocolMonitor {
     private final List<ShardHistory> histories = new ArrayList<>();
     private final List<WitnessReplies> witnessReplies = new ArrayList<>();
     private final List<RegionProgress> regions = new ArrayList<>();
+    private final Map<String, KnownChunk.DiskId> disksByProcess = new HashMap<>();
+    private final Map<KnownChunk.DiskId, LogPoint> reportedPointsByDisk = new HashMap<>();
     private final Map<Long, Long> firstPullNanosByIncarnation = new HashMap<>();
 
     public ProtocolMonitor(World world, Topology topology) {
@@ -76,6 +78,7 @@ public final class ProtocolMonitor {
     }
 
     public LogStore observeLogStore(LogStore logStore, KnownChunk.DiskId disk) {
+        disksByProcess.put(disk.processName(), disk);
         boolean isNode = topology.getProcess(disk.processName()).kind() == ProcessKind.NODE;
         return new ObservedLogStore(logStore, this, disk, isNode);
     }
@@ -109,7 +112,7 @@ public final class ProtocolMonitor {
                 }
             }
             case FOLLOWER_REPORT ->
-                recordFsynced(source, shard, envelope.getFollowerReport().getDurable());
+                checkReport(source, shard, envelope.getFollowerReport().getDurable());
             case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {
                 for (LogChunk chunk : envelope.getFetchReply().getChunksList()) {
@@ -198,6 +201,24 @@ public final class ProtocolMonitor {
 
     void checkWitnessBase(String witnessName, int shard, long basePosition) {
         regions.get(shard).verifyDiscard(witnessName, shard, basePosition);
+    }
+
+    /** Witnesses trim on a follower's word, so it may not give up what it has reported. Position 0 reports nothing. */
+    private void checkReport(String nodeName, int shard, LogPoint durable) {
+        if (durable.getPosition() == 0) {
+            return;
+        }
+        LogPoint earlier = reportedPointsByDisk.put(requireNonNull(disksByProcess.get(nodeName)), durable);
+        verify(
+                earlier == null
+                        || earlier.getPosition() <= durable.getPosition()
+                        || getHistory(shard).isDiscarded(earlier),
+                "reported-records-lost",
+                "%s reports %s, although it had fsynced %s on the same disk",
+                nodeName,
+                durable,
+                earlier);
+        recordFsynced(nodeName, shard, durable);
     }
 
     private void recordFsynced(String nodeName, int shard, LogPoint point) {
