@@ -14,9 +14,11 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.shard.LogSummaries;
 import dev.payoutdb.server.transport.MessagePolicy;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Violation;
@@ -100,8 +102,11 @@ public final class ProtocolMonitor {
                     witnessReplies.get(shard).recordAccepted(source, reply.getEpoch(), reply.getMatchedPosition());
                 }
             }
+            case SEAL -> witnessReplies.get(shard).recordSealRequest(envelope.getRequestId());
             case WITNESS_STATUS -> {
+                checkReadmission(source, shard, envelope.getWitnessStatus());
                 EpochGrant promise = envelope.getWitnessStatus().getPromise();
+                witnessReplies.get(shard).recordStatus(source, envelope.getRequestId(), promise.getEpoch());
                 if (promise.getNode().equals(packet.destination())) {
                     witnessReplies
                             .get(shard)
@@ -172,6 +177,7 @@ public final class ProtocolMonitor {
         }
         recordFsynced(nodeName, shard, point);
         WitnessReplies replies = witnessReplies.get(shard);
+        replies.recordCommit(point);
         KnownChunk chunk = history.getChunk(point);
         verify(
                 !replies.wasSealed(point.getEpoch(), chunk.getCreatedAtNanos()),
@@ -201,6 +207,21 @@ public final class ProtocolMonitor {
 
     void checkWitnessBase(String witnessName, int shard, long basePosition) {
         regions.get(shard).verifyDiscard(witnessName, shard, basePosition);
+    }
+
+    /** A seal believes what a readmitted witness lacks, so it must have all that was committed on its word. */
+    private void checkReadmission(String witnessName, int shard, WitnessStatus status) {
+        LogPoint point = witnessReplies.get(shard).getCommittedPoint(witnessName);
+        verify(
+                !status.getReadmitted()
+                        || point.getPosition() <= status.getLog().getBase().getPosition()
+                        || LogSummaries.contains(status.getLog(), point)
+                        || getHistory(shard).isDiscarded(point),
+                "readmitted-without-record",
+                "%s is readmitted for shard=%s, but lacks the committed %s that it had accepted",
+                witnessName,
+                shard,
+                point);
     }
 
     /** Witnesses trim on a follower's word, so it may not give up what it has reported. Position 0 reports nothing. */
