@@ -31,7 +31,7 @@ The promises break only in rare orders of events, which real processes reach too
 | `5d05e9b`, with that fix | 5,000 (from seed 410,000) | No failure |
 | `e2725ac` | 100,200 (from seed 500,000; 662 simulated hours, 7.1 billion events) | 4 failures: bugs 12 to 14 |
 | `019e8cf`, with the fixes of bugs 13 and 14 | 20,000 (from seed 700,000) | 1 failure: [a check that was too strict](#a-body-that-was-never-committed) |
-| `6029b31`, with all 14 fixes | 100,000 (from seed 0; 660 simulated hours, 7.1 billion events) | 4 failures, which are [open](#open-failures) |
+| `6029b31`, with all 14 fixes | 100,000 (from seed 0; 660 simulated hours, 7.1 billion events) | 4 failures: [bugs 15 and 16, and the harness](#the-four-failures-of-release-020) |
 
 On `6bf7dbb`, three ranges of 33,400 seeds were each stopped after 200 s, so their count is unknown. They printed one
 failure, seed 47035, which is bug 10.
@@ -80,7 +80,7 @@ such a witness no longer waits 1 s or 10 s.
 
 Two limits remain. A region with one reachable node has no copy while that node loads a snapshot. A witness that is reset
 starts at the primary's log base, which after a reload can lie beyond the other region's position; if that happens to
-both surviving witnesses, losing the primary's region needs a forced failover.
+both surviving witnesses, losing the primary's region needs a forced failover. Both were data loss, and were [fixed later](witnesses.md#a-witness-behind-the-primarys-base).
 
 ## Corrections of the harness
 
@@ -223,14 +223,13 @@ Two other planted faults pass every scripted test and 400 seeds, even with the o
 
 The two tests of bug 13 now also block the search for 3 s. With that, the node's test fails if `mayReload` ignores the search.
 
-## Open failures
+## The four failures of release 0.2.0
 
-- **64202.** West's nodes were at position 68. East's node-0-2 had a log that began at 89, became the primary, and reset the
+- **64202, bug 15.** West's nodes were at position 68. East's node-0-2 had a log that began at 89, became the primary, and reset the
   lagging west witness and the emptied central one to 89. East was destroyed 0.6 s later, with the last copies of 69 to 89.
-  That breaks I3, and so P1. **42103** ends in the same state, with 95 and 113. Its resets were not traced. Refusing such a
-  reset is not enough: a follower reloads only from an active primary, which needs a commit, which needs that witness.
-  The candidate could instead take the older evidence from the witness that still has it.
-- **52770, fixed.** Compaction advanced only with trims, and a full witness gets none ([log-storage.md](log-storage.md#a-full-witness-that-stayed-full)).
+  That breaks I3, and so P1. In **42103** the base, 113, came from a state that was flushed ahead of its log before a power cut.
+  [witnesses.md](witnesses.md#a-witness-behind-the-primarys-base) has the options and the fix.
+- **52770, bug 16.** Compaction advanced only with trims, and a full witness gets none ([log-storage.md](log-storage.md#a-full-witness-that-stayed-full)).
 - **39659, a fault of the simulation.** After a forced failover at position 27, east's nodes returned with discarded records up
   to 56 and 63. `DataLossBudget` compared only positions, and took them for caught up with 31. It then let both nodes of west
   lose their disks, which left no copy of the shard, so no primary could confirm the fence. The system was right to stay down.
@@ -239,3 +238,18 @@ The two tests of bug 13 now also block the search for 3 s. With that, the node's
 
 The run of 100,200 seeds on `e2725ac` had none of these. They were not shown to be older than the fixes of bugs 12 to 14, and
 the fix of bug 12 also raises a log's base.
+
+## More checks of mechanisms
+
+Bug 15 failed only two of 100,000 seeds, because its outcome needs two resets and a region's loss within seconds. More
+seeds would have been the wrong answer. Four more invariants are now checked at each step, so that the first of such faults is enough.
+
+| Check | Planted fault | Failing seeds |
+|---|---|---|
+| `evidence-discarded-early` | Bug 15 | 6 of 1,000, against 2 of 100,000 by its outcome |
+| `readmitted-without-record` | No readmission position | 22 of 2,000 |
+| `seal-forgotten` | No epoch adoption | 2 of the same 2,000, which had both faults; the checks of outcomes failed 1 |
+| `reported-records-lost` | A node installs an older snapshot | Only the scripted test reaches this |
+
+The first draft of `seal-forgotten` failed 12 of 3,000 seeds on correct code. It took the answer to a status query for a seal,
+and on a stuck disk that answer overtakes the replies to earlier appends.
