@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -33,6 +34,12 @@ public final class BodyRecovery {
     private static final long RETRY_DELAY_MS = 2_000;
     private static final int MAX_CONSECUTIVE_FAILURES = 2;
 
+    /** The silence of a source after which the next one is searched. */
+    private static final long NEXT_SOURCE_SILENCE_MS = 1_000;
+
+    /** The silence of a source after which entries may stay unresolved. It counts from before the promotion. */
+    private static final long UNRESOLVED_SILENCE_MS = 2_000;
+
     /** A source that has restarted may have another disk, and is searched again. */
     private record Search(String source, long incarnation, long ledgerEpoch) {}
 
@@ -44,6 +51,7 @@ public final class BodyRecovery {
     private final ToLongFunction<String> incarnations;
     private final ShardState state;
     private final Set<Search> completedSearches = new HashSet<>();
+    private final Map<String, BodySearch> runningSearches = new TreeMap<>();
     private final Map<String, Long> failedAtMs = new HashMap<>();
     private final Set<String> readSources = new TreeSet<>();
 
@@ -51,7 +59,6 @@ public final class BodyRecovery {
     private final List<Ledger> retainingLedgers = new ArrayList<>();
 
     private Runnable onIdle = () -> {};
-    private boolean searching;
     private int consecutiveFailureCount;
 
     /** Creates the recovery. {@code reachableSources} lists the likeliest source first. */
@@ -137,18 +144,33 @@ public final class BodyRecovery {
     }
 
     private void searchNext() {
-        if (!searching && !retainingLedgers.isEmpty()) {
+        if (!retainingLedgers.isEmpty() && !isAwaitingSearch(NEXT_SOURCE_SILENCE_MS)) {
             // Sources that have never failed come first, and then the one whose failure is oldest.
             List<String> sources = reachableSources.get().stream()
+                    .filter(source -> !runningSearches.containsKey(source))
                     .filter(source -> context.getMonotonicMs() - getFailedAtMs(source) >= RETRY_DELAY_MS)
                     .sorted(Comparator.comparingLong(this::getFailedAtMs))
                     .toList();
             searchFirstNeeded(sources);
         }
+        boolean hasUnresolved = retainingLedgers.stream().anyMatch(ledger -> ledger.countUnresolved() > 0);
         // Sources that keep failing must not keep the ledger from being reconciled.
-        if (!searching || consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES) {
+        if (!isAwaitingSearch(hasUnresolved ? UNRESOLVED_SILENCE_MS : NEXT_SOURCE_SILENCE_MS)
+                || consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES) {
             onIdle.run();
         }
+    }
+
+    /** Ignores a search whose source has been silent for {@code silenceMs}. It goes on, in case the source answers. */
+    private boolean isAwaitingSearch(long silenceMs) {
+        return runningSearches.entrySet().stream()
+                .anyMatch(entry -> !entry.getValue().isAwaitingSource() || !isSilent(entry.getKey(), silenceMs));
+    }
+
+    /** On a slow link, a source's heartbeats wait behind its pages, so any reply counts. */
+    private boolean isSilent(String source, long silenceMs) {
+        return !context.messenger().hasRepliedWithin(source, silenceMs)
+                && !reachableSources.get().contains(source);
     }
 
     private void searchFirstNeeded(List<String> sources) {
@@ -177,20 +199,20 @@ public final class BodyRecovery {
             List<List<LogChunk>> prefetchedPages,
             long afterPosition,
             long endPosition) {
-        searching = true;
         Search search = createSearch(source, ledgerEpoch);
-        new BodySearch(
-                        context,
-                        scope,
-                        commitLog,
-                        appender,
-                        source,
-                        isComplete -> finishSearch(search, afterPosition, isComplete))
-                .start(prefetchedPages, afterPosition, endPosition);
+        BodySearch bodySearch = new BodySearch(
+                context,
+                scope,
+                commitLog,
+                appender,
+                source,
+                isComplete -> finishSearch(search, afterPosition, isComplete));
+        runningSearches.put(source, bodySearch);
+        bodySearch.start(prefetchedPages, afterPosition, endPosition);
     }
 
     private void finishSearch(Search search, long afterPosition, boolean isComplete) {
-        searching = false;
+        runningSearches.remove(search.source());
         consecutiveFailureCount = isComplete ? 0 : consecutiveFailureCount + 1;
         if (isComplete) {
             // An early search misses the original bodies of entries that an earlier failover had lost too.

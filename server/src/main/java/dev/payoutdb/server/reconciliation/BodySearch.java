@@ -42,6 +42,7 @@ final class BodySearch implements ChunkFetcher.Sink {
     private final String source;
     private final Consumer<Boolean> onFinished;
     private int unprocessedPageCount;
+    private boolean requestOutstanding;
     private @Nullable Runnable afterPages;
 
     /** Creates a search. {@code onFinished} learns whether the whole range was read, once all it found is applied. */
@@ -72,12 +73,17 @@ final class BodySearch implements ChunkFetcher.Sink {
         prefetchedPages.forEach(this::accept);
         Runnable fetch = () -> ChunkFetcher.fetch(context, scope, source, createRead(afterPosition, endPosition), this);
         if (prefetchedPages.isEmpty()) {
-            fetch.run();
+            sendRequest(fetch);
         } else if (afterPosition < endPosition) {
             awaitCapacity(fetch);
         } else {
             finish(true);
         }
+    }
+
+    /** Returns whether the search can advance only if the source answers. */
+    boolean isAwaitingSource() {
+        return requestOutstanding && unprocessedPageCount == 0;
     }
 
     @Override
@@ -139,14 +145,21 @@ final class BodySearch implements ChunkFetcher.Sink {
 
     @Override
     public void awaitCapacity(Runnable requestMore) {
-        afterPages = requestMore;
+        requestOutstanding = false;
+        afterPages = () -> sendRequest(requestMore);
         continueIfProcessed();
     }
 
     @Override
     public void finish(boolean isComplete) {
+        requestOutstanding = false;
         afterPages = () -> onFinished.accept(isComplete);
         continueIfProcessed();
+    }
+
+    private void sendRequest(Runnable request) {
+        requestOutstanding = true;
+        request.run();
     }
 
     private void continueIfProcessed() {

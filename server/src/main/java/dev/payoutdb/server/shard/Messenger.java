@@ -15,6 +15,7 @@ public final class Messenger {
     private final Environment environment;
     private final Network.Receiver localReceiver;
     private final Map<Long, Subscription> subscriptions = new HashMap<>();
+    private final Map<String, Long> lastReplyAtMs = new HashMap<>();
     private final long incarnation;
     private long nextRequestId;
 
@@ -48,8 +49,15 @@ public final class Messenger {
         return () -> subscriptions.remove(requestId);
     }
 
+    /** Returns whether any reply of {@code peer} arrived in the last {@code windowMs}, also one to an ended request. */
+    public boolean hasRepliedWithin(String peer, long windowMs) {
+        Long repliedAtMs = lastReplyAtMs.get(peer);
+        return repliedAtMs != null && environment.loop().monotonicMillis() - repliedAtMs <= windowMs;
+    }
+
     /** Delivers {@code reply}, or drops it if its request has ended. */
     public void receiveReply(String peer, Envelope reply) {
+        lastReplyAtMs.put(peer, environment.loop().monotonicMillis());
         Subscription subscription = subscriptions.get(reply.getRequestId());
         if (subscription != null && subscription.peer().equals(peer)) {
             subscription.onReply().accept(reply);
