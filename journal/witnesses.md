@@ -86,6 +86,9 @@ did nothing for a region with one reachable node: losing the primary's region du
 | Fetch the missing log from another follower | Often none has it. |
 | **Load into a second database, and swap directories** | Chosen. It needs disk for two states, and up to 48 MiB of memtables during the load. |
 
+It costs no time. `bench catch-up --new-standby --preload --shards 1` took 13.2 (on a noisy host), 11.1 and 11.3 s on `3dabdb0`, and
+alternately 11.6, 11.3 and 10.7 s on `4861042`.
+
 The primary's ordering rule is gone with it, and a loading node still answers reads within their budgets and can still stand.
 Two cases came up while writing it. The source may restart from an old disk between its order and the first page, so a snapshot
 that is not ahead of the node's own log is refused. A node that diverged at a forced failover still erases its data first, since it
