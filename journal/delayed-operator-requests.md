@@ -46,7 +46,8 @@ The primary must know that the pause preceded the request. Only causality or a c
 
 The bound is too early by the delay of the read's reply, which is why [it was once rejected](http-api.md): through the other
 region, it refuses a resume that promptly follows a pause. Two additions remove that. A success is reported 200 ms late, as in
-Spanner's commit wait, although the pause takes effect at once. And a read that took more than 200 ms is repeated once.
+Spanner's commit wait, although the pause takes effect at once. And a read that took more than 200 ms is repeated once. At first I skipped that
+repetition in the last 1.5 s of the timeout, and the audit saw a pause lose to a resume from 0.3 s before it.
 
 **Earlier epochs.** A new primary has no append time for an old pause. Using its own start would refuse every resume that waited for
 a failover. So every node notes when it first saw the last pause, which costs a field in the state header. A pause that waited for a

@@ -31,6 +31,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "An operator paused the outbox of shard {{ $labels.shard }}."
+      - alert: PayoutdbSiteDeclaredLost
+        expr: max(payoutdb_coordinator_lost_sites) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A site is declared lost, so the witnesses keep no evidence for it. Withdraw that once it is back."
       - alert: PayoutdbOutboxBacklog
         expr: payoutdb_node_payouts_pending > 10000
         for: 10m

@@ -34,7 +34,7 @@ public enum Setting {
     STATE_GENERATION_BYTES(24 << 20, 1, Integer.MAX_VALUE),
     /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
     STATE_FLUSH_POSITIONS(200_000, 1, Integer.MAX_VALUE),
-    /** A gateway abandons a pull that it has not begun to write this long after it sent it. */
+    /** A gateway abandons a pull that it has not begun to write this long after it sent it. Each batch records it. */
     SEND_DEADLINE_MS(1_000, 1, 3_600_000),
     /** How long a primary holds a pull for which it has no payouts. */
     PULL_HOLD_MS(400, 0, 3_600_000),

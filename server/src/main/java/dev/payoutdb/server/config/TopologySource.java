@@ -55,9 +55,13 @@ public final class TopologySource {
         return current.revokedSerialNumbers().contains(certificate.getSerialNumber());
     }
 
-    /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. */
+    /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. Its revocations apply even then. */
     public synchronized void update(TopologyFile next) {
         TopologyFile previous = current.file();
+        for (String serialNumber : next.revokedCertificates()) {
+            previous = previous.withRevokedCertificate(serialNumber);
+        }
+        current = Version.create(previous);
         checkUnchanged("cluster_id", previous.clusterId(), next.clusterId());
         checkUnchanged(
                 "the shard count",

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.runtime.Environment;
+import io.micrometer.core.instrument.Gauge;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +33,7 @@ public final class Coordinator {
     private final CoordinationStore store;
     private final ReadBatcher localReads;
     private final ReadBatcher quorumReads;
+    private volatile long lostSiteCount;
 
     public Coordinator(Environment environment, CoordinationStore store) {
         this.environment = environment;
@@ -44,6 +46,7 @@ public final class Coordinator {
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
         pollSites();
+        Gauge.builder("payoutdb.coordinator.lost.sites", () -> lostSiteCount).register(environment.metrics());
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
@@ -126,6 +129,9 @@ public final class Coordinator {
     @CanIgnoreReturnValue
     private Map<String, Long> observeSites(CoordinatorReply cluster) {
         long nowMs = environment.loop().monotonicMillis();
+        lostSiteCount = cluster.getSiteRecordsMap().values().stream()
+                .filter(DeclareSite::getLost)
+                .count();
         Map<String, Long> agesMs = new TreeMap<>();
         cluster.getSiteRecordsMap().forEach((site, siteRecord) -> {
             SiteObservation observation = siteObservations.merge(

@@ -107,7 +107,8 @@ final class ShardPuller {
 
     void sendPull(int maxPayouts, int prepaidCount, long nowMs) {
         long nowNanos = environment.loop().nanoTime();
-        long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(environment.getSetting(Setting.SEND_DEADLINE_MS));
+        int deadlineMs = Math.toIntExact(environment.getSetting(Setting.SEND_DEADLINE_MS));
+        long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(deadlineMs);
         long sequence = table.issueSequence();
         PullId id = PullId.newBuilder()
                 .setGatewayIncarnation(incarnation)
@@ -126,7 +127,11 @@ final class ShardPuller {
                         nowNanos,
                         deadlineNanos));
         nextPullAtMs = nowMs + (backlog ? BACKLOG_PULL_INTERVAL_MS : PULL_INTERVAL_MS);
-        Pull.Builder pull = Pull.newBuilder().setEpoch(epoch).setPull(id).setMaxPayouts(maxPayouts);
+        Pull.Builder pull = Pull.newBuilder()
+                .setEpoch(epoch)
+                .setPull(id)
+                .setMaxPayouts(maxPayouts)
+                .setSendDeadlineMs(deadlineMs);
         sendEnvelope(
                 primary,
                 Envelope.newBuilder().setRequestId(requestIdBase + sequence).setPull(pull));

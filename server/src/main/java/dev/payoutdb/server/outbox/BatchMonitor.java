@@ -16,7 +16,6 @@ import dev.payoutdb.server.shard.ShardContext;
 import dev.payoutdb.server.state.ShardState;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,15 +60,27 @@ public final class BatchMonitor {
         this.onFenced = onFenced;
         inheritedThroughPosition = state.getApplied().getPosition();
         unfencedPositions.addAll(state.getOpenBatches().keySet());
-        // Each such pull was sent before the seal, so its gateway abandons it at most a send deadline after the seal.
-        long remainingMs = sealedAtMs + context.getSetting(Setting.SEND_DEADLINE_MS) - context.getMonotonicMs();
-        scope.schedule(Math.max(QUERY_INTERVAL_MS, remainingMs), () -> {
-            List.copyOf(unfencedPositions).forEach(this::markOverdue);
-            unfencedPositions.clear();
-            reportIfFenced();
+        state.getOpenBatches().forEach((position, batch) -> {
+            // The pull was sent before the seal, so its gateway abandons it at most its send deadline after the seal.
+            long remainingMs = sealedAtMs + getSendDeadlineMs(batch) - context.getMonotonicMs();
+            scope.schedule(Math.max(QUERY_INTERVAL_MS, remainingMs), () -> {
+                if (unfencedPositions.remove(position)) {
+                    markOverdue(position);
+                    reportIfFenced();
+                }
+            });
         });
         scope.repeat(QUERY_INTERVAL_MS, this::queryLateBatches);
         reportIfFenced();
+    }
+
+    /**
+     * Returns the deadline that the gateway obeys for {@code batch}, whatever this node's setting is. That of an overdue
+     * batch has passed, and must not delay every promotion while its gateway is gone.
+     */
+    private long getSendDeadlineMs(StoredBatch batch) {
+        long recordedMs = batch.getBatch().getSendDeadlineMs();
+        return recordedMs == 0 || batch.getOverdue() ? context.getSetting(Setting.SEND_DEADLINE_MS) : recordedMs;
     }
 
     private void reportIfFenced() {
@@ -82,7 +93,6 @@ public final class BatchMonitor {
 
     private void queryLateBatches() {
         long nowMs = context.getMonotonicMs();
-        long deadlineMs = context.getSetting(Setting.SEND_DEADLINE_MS);
         boolean queriesOverdue = nowMs - lastOverdueQueryAtMs >= OVERDUE_QUERY_INTERVAL_MS;
         lastOverdueQueryAtMs = queriesOverdue ? nowMs : lastOverdueQueryAtMs;
         firstSeenAtMs.keySet().retainAll(state.getOpenBatches().keySet());
@@ -90,6 +100,7 @@ public final class BatchMonitor {
         Map<String, BatchQuery.Builder> queries = new TreeMap<>();
         state.getOpenBatches().forEach((position, batch) -> {
             long ageMs = nowMs - firstSeenAtMs.computeIfAbsent(position, _ -> nowMs);
+            long deadlineMs = getSendDeadlineMs(batch);
             boolean isLate = position <= inheritedThroughPosition || ageMs >= deadlineMs;
             if (isLate && !closingPositions.contains(position) && (queriesOverdue || !batch.getOverdue())) {
                 queries.computeIfAbsent(

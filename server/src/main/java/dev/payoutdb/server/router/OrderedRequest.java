@@ -16,9 +16,6 @@ abstract class OrderedRequest<T> {
      */
     private static final long MAX_UNCERTAINTY_MS = 200;
 
-    /** A read is not repeated if less than this remains of the timeout. */
-    private static final long MIN_WRITE_TIMEOUT_MS = 1_500;
-
     final Environment environment;
     final ControlClient control;
     final Precondition precondition;
@@ -63,7 +60,7 @@ abstract class OrderedRequest<T> {
     /** Runs {@code read}, which takes a timeout, and then {@code write} with its value. */
     <V> void readThenWrite(BiConsumer<Long, Consumer<Result<V>>> read, Consumer<V> write) {
         read.accept(getRemainingMs(), continueWith(value -> {
-            if (getUncertaintyMs() > MAX_UNCERTAINTY_MS && getRemainingMs() > MIN_WRITE_TIMEOUT_MS) {
+            if (getUncertaintyMs() > MAX_UNCERTAINTY_MS) {
                 heldBeforeReadMs = getHeldMs();
                 read.accept(getRemainingMs(), continueWith(write));
             } else {

@@ -36,6 +36,8 @@ public final class NettyNetwork implements Network {
     /** The other half is for received frames and for the encrypted copies of the frames that are being written. */
     private static final long MAX_UNSENT_BYTES = PlatformDependent.maxDirectMemory() / 2;
 
+    private record DialTarget(String peer, Address address) {}
+
     private final String peerName;
     private final String processName;
     private final NettyEventLoop loop;
@@ -46,6 +48,7 @@ public final class NettyNetwork implements Network {
     private final FrameCodec codec = new FrameCodec();
     private final Map<String, Map<Lane, Link>> linksByPeer = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
+    private final Map<Connection, DialTarget> dialTargets = new HashMap<>();
 
     /** Accepted connections that may not have authenticated yet, oldest first. */
     private final LinkedHashSet<Connection> handshakingConnections = new LinkedHashSet<>();
@@ -163,11 +166,17 @@ public final class NettyNetwork implements Network {
     /** Passes a connection that awaits its handshake to {@code onResult}, or null if the dial fails. */
     @SuppressWarnings("FutureReturnValueIgnored") // As for close.
     void dial(String peer, Consumer<@Nullable Connection> onResult) {
-        dialer.dial(topologySource.findDialAddress(peer).orElseThrow(), channel -> {
+        DialTarget target =
+                new DialTarget(peer, topologySource.findDialAddress(peer).orElseThrow());
+        dialer.dial(target.address(), channel -> {
             if (channel != null && closed) {
                 channel.close();
             }
-            onResult.accept(channel == null || closed ? null : addConnection(channel));
+            Connection connection = channel == null || closed ? null : addConnection(channel);
+            if (connection != null) {
+                dialTargets.put(connection, target);
+            }
+            onResult.accept(connection);
         });
     }
 
@@ -179,6 +188,7 @@ public final class NettyNetwork implements Network {
 
     void removeConnection(Connection connection) {
         connections.remove(connection);
+        dialTargets.remove(connection);
         handshakingConnections.remove(connection);
     }
 
@@ -226,9 +236,21 @@ public final class NettyNetwork implements Network {
         }
         warningCount = 0;
         handshakingConnections.removeIf(Connection::isEstablished);
+        closeConnectionsToOldAddresses();
         List.copyOf(connections).forEach(Connection::handleTick);
         linksByPeer.values().forEach(links -> links.values().forEach(Link::dropExpiredMessages));
         loop.schedule(Connection.TICK_MS, this::runTick);
+    }
+
+    /** A replaced process may still run at its old address, and two copies of one witness would both vote. */
+    private void closeConnectionsToOldAddresses() {
+        dialTargets.entrySet().stream()
+                .filter(entry -> !topologySource
+                        .findDialAddress(entry.getValue().peer())
+                        .equals(Optional.of(entry.getValue().address())))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(connection -> connection.close(CloseReason.LOCAL));
     }
 
     /** Logs at a bounded rate, because a peer decides how often the cause recurs. */

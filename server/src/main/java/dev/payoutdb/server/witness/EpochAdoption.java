@@ -17,7 +17,9 @@ import dev.payoutdb.server.shard.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -30,13 +32,19 @@ final class EpochAdoption {
     private static final long REPLY_TIMEOUT_MS = 5_000;
     private static final int COORDINATOR_QUORUM = 2;
 
+    /** The promises of each source, and the shards of which another witness has received a record. */
+    record Findings(List<Map<Integer, EpochGrant>> sources, Set<Integer> shardsWithRecords) {}
+
     private final Environment environment;
     private final Scope scope;
-    private final Consumer<List<Map<Integer, EpochGrant>>> onComplete;
+    private final Set<Integer> unusedShards;
+    private final Consumer<Findings> onComplete;
     private final Map<String, PromiseReply> witnessReplies = new TreeMap<>();
     private final Map<String, CoordinatorReply> coordinatorReplies = new TreeMap<>();
 
-    EpochAdoption(Environment environment, Scope scope, Consumer<List<Map<Integer, EpochGrant>>> onComplete) {
+    /** {@code unusedShards} are those for which this witness is formatted, and has promised nothing. */
+    EpochAdoption(Environment environment, Scope scope, Set<Integer> unusedShards, Consumer<Findings> onComplete) {
+        this.unusedShards = unusedShards;
         this.environment = environment;
         this.scope = scope;
         this.onComplete = onComplete;
@@ -90,8 +98,22 @@ final class EpochAdoption {
         coordinatorReplies
                 .values()
                 .forEach(reply -> sources.add(Maps.transformValues(reply.getShardsMap(), ShardRecord::getGrant)));
+        Set<Integer> shardsWithRecords = new TreeSet<>();
+        witnessReplies.values().forEach(reply -> shardsWithRecords.addAll(reply.getShardsWithRecordsList()));
+        if (!missing.isEmpty() && sources.stream().anyMatch(this::hasEpochOfUnusedShard)) {
+            // Only the missing witness can tell whether that epoch has records, and so whether this one is a
+            // replacement.
+            return;
+        }
         scope.close();
-        onComplete.accept(sources);
+        onComplete.accept(new Findings(sources, shardsWithRecords));
+    }
+
+    private boolean hasEpochOfUnusedShard(Map<Integer, EpochGrant> promises) {
+        return unusedShards.stream()
+                .anyMatch(shard -> promises.getOrDefault(shard, EpochGrant.getDefaultInstance())
+                                .getEpoch()
+                        > 0);
     }
 
     private boolean canOmit(ProcessSpec witness) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.witness;
 
+import com.google.common.collect.Maps;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
@@ -13,9 +14,10 @@ import dev.payoutdb.server.shard.Messenger;
 import dev.payoutdb.server.shard.Scope;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.Gauge;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Keeps the evidence of recent commits and the epoch fence for many shards. It serves no reads and cannot be promoted.
@@ -63,7 +65,10 @@ public final class Witness {
                         "payoutdb.witness.used.capacity.ratio",
                         () -> (double) store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES))
                 .register(environment.metrics());
-        new EpochAdoption(environment, new Scope(environment.loop(), messenger), this::adoptEpochs).start();
+        Set<Integer> unusedShards = new TreeSet<>(
+                Maps.filterValues(shards, WitnessShard::isFormattedAndUnused).keySet());
+        new EpochAdoption(environment, new Scope(environment.loop(), messenger), unusedShards, this::adoptEpochs)
+                .start();
     }
 
     /** Returns whether the witness has adopted the current epochs, and so takes part in commits and seals. */
@@ -71,8 +76,12 @@ public final class Witness {
         return serving;
     }
 
-    private void adoptEpochs(List<Map<Integer, EpochGrant>> sources) {
-        for (Map<Integer, EpochGrant> promises : sources) {
+    private void adoptEpochs(EpochAdoption.Findings findings) {
+        findings.shardsWithRecords().stream()
+                .filter(shards::containsKey)
+                .map(shards::get)
+                .forEach(WitnessShard::revokeFormatIfUnused);
+        for (Map<Integer, EpochGrant> promises : findings.sources()) {
             shards.forEach(
                     (shard, state) -> state.adopt(promises.getOrDefault(shard, EpochGrant.getDefaultInstance())));
         }
@@ -117,7 +126,12 @@ public final class Witness {
 
     private PromiseReply getPromises() {
         PromiseReply.Builder reply = PromiseReply.newBuilder();
-        shards.forEach((shard, state) -> reply.putPromises(shard, state.getPromise()));
+        shards.forEach((shard, state) -> {
+            reply.putPromises(shard, state.getPromise());
+            if (state.hasReceivedRecords()) {
+                reply.addShardsWithRecords(shard);
+            }
+        });
         return reply.build();
     }
 }

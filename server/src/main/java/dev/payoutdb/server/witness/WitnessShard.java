@@ -55,6 +55,24 @@ final class WitnessShard {
         return storage.getMetadata().getPromise();
     }
 
+    boolean isFormattedAndUnused() {
+        return getPromise().getEpoch() == 0 && storage.getMetadata().getAdmittedOnce();
+    }
+
+    boolean hasReceivedRecords() {
+        return storage.getActiveLog().getEnd().getPosition() > 0;
+    }
+
+    /**
+     * Is called at the start if another witness has records. All three witnesses promise a shard's first epoch before its
+     * first record, so one that is formatted and has no promise is a replacement, and counts as empty.
+     */
+    void revokeFormatIfUnused() {
+        if (isFormattedAndUnused()) {
+            storage.saveMetadata(storage.getMetadata().toBuilder().setAdmittedOnce(false));
+        }
+    }
+
     /** Takes over a promise that an earlier incarnation may have made. */
     void adopt(EpochGrant grant) {
         if (grant.getEpoch() > getPromise().getEpoch()) {

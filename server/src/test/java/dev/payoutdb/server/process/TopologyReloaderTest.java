@@ -73,6 +73,16 @@ class TopologyReloaderTest {
     }
 
     @Test
+    void appliesTheRevocationsOfAFileThatRemovesAProcess() {
+        List<ProcessConfig> processes = new ArrayList<>(original.processes());
+        processes.set(0, createNode("replacement", "east", 0));
+        reloadTopology(original.withProcesses(processes).withRevokedCertificate("4f"));
+
+        assertThat(source.getFile()).isEqualTo(original.withRevokedCertificate("4f"));
+        assertThat(getRejectedGauge()).isEqualTo(1);
+    }
+
+    @Test
     void recoversFromAMissingAndAMalformedFile() throws IOException {
         reloader.reloadIfChanged();
         Files.writeString(path, "{");

@@ -175,6 +175,29 @@ class NettyNetworkTest {
     }
 
     @Test
+    void leavesAProcessThatStillRunsAtItsOldAddress() throws Exception {
+        TestPeer replaced = startPeer(WEST);
+        TestPeer east = startPeer(EAST);
+        east.send(WEST, QUERY);
+        replaced.waitForMessage();
+
+        Address address = TestTopologies.allocateAddress();
+        ProcessConfig west = topology.getProcess(WEST);
+        ProcessConfig replacement =
+                ProcessConfig.createNode(WEST, west.site(), 0, address, address, TestTopologies.allocateAddress());
+        TopologyFile moved = topology.withProcesses(topology.processes().stream()
+                .map(process -> process.equals(west) ? replacement : process)
+                .toList());
+        TestPeer successor = startPeer(moved, WEST, locateSecrets(WEST));
+        east.topologySource.update(moved);
+
+        await().atMost(TIMEOUT).until(() -> {
+            east.send(WEST, QUERY);
+            return !successor.received.isEmpty();
+        });
+    }
+
+    @Test
     void sendsNothingToAListenerWithARevokedCertificate() {
         TestPeer west = startPeer(WEST);
         TestPeer east = startPeer(revokeCertificate(WEST), EAST, locateSecrets(EAST));

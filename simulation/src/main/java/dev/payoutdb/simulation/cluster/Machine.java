@@ -202,6 +202,11 @@ public final class Machine {
                 null));
     }
 
+    /** Kills the process, and gives it the disk with which it would join a new cluster. */
+    public void reformat() {
+        restoreDisk(new Machine(cluster, world, spec, maxBlockingNanos).copyDisk());
+    }
+
     /** Kills the process, and flips one bit of its journal. If the journal detects that, the disk is replaced. */
     public void corruptDisk() {
         world.trace().recordEvent("fault.corruption", spec.name());

@@ -42,12 +42,12 @@ public final class SimulatedCluster {
     private static final long MAX_EVENT_COUNT = 20_000_000;
 
     private final World world;
-    private final Topology topology;
     private final SimulatedNetwork network;
     private final SimulatedBank bank;
     private final SimulatedEnsemble ensemble;
     private final ProtocolMonitor monitor;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
+    private Topology topology;
 
     public SimulatedCluster(World world, ClusterConfig config) {
         this.world = world;
@@ -78,6 +78,11 @@ public final class SimulatedCluster {
 
     public Topology getTopology() {
         return topology;
+    }
+
+    /** Gives every process the settings of {@code config}, as a changed topology file does. */
+    public void reloadTopology(ClusterConfig config) {
+        topology = config.createTopology();
     }
 
     public SimulatedNetwork getNetwork() {

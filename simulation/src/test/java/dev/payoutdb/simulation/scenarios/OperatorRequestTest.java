@@ -108,6 +108,20 @@ class OperatorRequestTest extends Scenario {
     }
 
     @SeededTest
+    void acceptsAPauseThatWasHeldWithAnEarlierResumeForMostOfTheTimeout(long seed) {
+        start(seed);
+        PacketFilter requests = holdFromWest(MessageCase.ADMIN_REQUEST);
+        Supplier<AdminResult> resume = sendAction(Site.WEST, RESUME);
+        cluster.runFor(300);
+        Supplier<AdminResult> pause = sendAction(Site.WEST, PAUSE);
+        cluster.runFor(3_400);
+        requests.remove();
+        assertThat(resume.get().getCode()).isIn(Code.OK, Code.VERSION_CONFLICT);
+        assertThat(pause.get().getCode()).isEqualTo(Code.OK);
+        performAction(Site.WEST, RESUME);
+    }
+
+    @SeededTest
     void acceptsEachRequestThatFollowsASuccessThroughAnotherRouter(long seed) {
         start(seed);
         for (List<Site> sites : List.of(List.of(Site.EAST, Site.WEST), List.of(Site.WEST, Site.EAST))) {

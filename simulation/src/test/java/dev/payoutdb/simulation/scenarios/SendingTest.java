@@ -125,6 +125,24 @@ class SendingTest extends Scenario {
     }
 
     @SeededTest
+    void waitsOutTheDeadlineOfABatchAfterTheSettingWasLowered(long seed) {
+        start(seed, new ClusterConfig().set(Setting.SEND_DEADLINE_MS, 8_000));
+        PacketFilter handovers = network.holdPackets(
+                matchFrom(firstPrimary, MessageCase.HANDOVER).and(Scenario::isBatchHandover));
+        String key = writePayout();
+        awaitMatch(handovers);
+        String gateway =
+                getModel().findPayout(key).getLastBatch().content().getBatch().getGateway();
+        network.dropPackets(packet -> packet.destination().equals(gateway) && !isBatchHandover(packet));
+        cluster.reloadTopology(new ClusterConfig());
+        operator.failOver(eastReplica);
+        runUntil("the promotion is reported", () -> getModel().getPromotedEpoch() > 1);
+        handovers.remove();
+        cluster.runFor(2_000);
+        assertThat(bank.findReceipt(key)).isNull();
+    }
+
+    @SeededTest
     void keepsTheOutboxPausedWhileAnEarlierLedgerIsUnsigned(long seed) {
         start(seed, new ClusterConfig().setManualSignOff(true));
         awaitPromotionAfter(firstPrimary::crash);

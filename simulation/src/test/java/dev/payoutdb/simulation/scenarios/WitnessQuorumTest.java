@@ -17,6 +17,7 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -103,6 +104,39 @@ class WitnessQuorumTest extends Scenario {
     @SeededTest
     void refusesToSealWhenTwoWitnessesAreEmpty(long seed) {
         start(seed);
+        assertNoSealAfterLosingTwoWitnesses(Machine::destroy);
+    }
+
+    @SeededTest
+    void refusesToSealWhenTwoReplacementsWereFormatted(long seed) {
+        start(seed);
+        assertNoSealAfterLosingTwoWitnesses(Machine::reformat);
+    }
+
+    @SeededTest
+    void takesAFormattedReplacementForEmptyAlthoughTheWitnessWithRecordsWasDown(long seed) {
+        start(seed);
+        firstPrimary.crash();
+        getWitness(Site.WEST).crash();
+        List<Packet> statuses = recordPackets(packet -> packet.hasKind(MessageCase.WITNESS_STATUS));
+        List<Machine> replacements = List.of(getWitness(Site.EAST), getWitness(Site.CENTRAL));
+        List<Machine.DiskImage> disks =
+                replacements.stream().map(Machine::copyDisk).toList();
+        replacements.forEach(Machine::reformat);
+        replacements.forEach(Machine::start);
+        cluster.runFor(3_000);
+        getWitness(Site.WEST).start();
+        cluster.runFor(3_000);
+        assertThat(statuses)
+                .filteredOn(
+                        packet -> !packet.source().equals(getWitness(Site.WEST).getName()))
+                .isNotEmpty()
+                .allMatch(packet -> packet.envelope().getWitnessStatus().getEmptySinceReadmission());
+        replacements.getFirst().restoreDisk(disks.getFirst());
+        replacements.getLast().restoreDisk(disks.getLast());
+    }
+
+    private void assertNoSealAfterLosingTwoWitnesses(Consumer<Machine> replaceDisk) {
         stallReplication();
         network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
         String key = writePayout();
@@ -110,7 +144,7 @@ class WitnessQuorumTest extends Scenario {
         Map<Machine, Machine.DiskImage> disks = new LinkedHashMap<>();
         for (Machine witness : List.of(getWitness(Site.EAST), getWitness(Site.CENTRAL))) {
             disks.put(witness, witness.copyDisk());
-            witness.destroy();
+            replaceDisk.accept(witness);
         }
         cluster.healAll();
         cluster.runFor(TIMEOUT_MS);
