@@ -1,19 +1,19 @@
 # Design review
 
-The code had two readings, neither by its authors. Faults at the libraries' boundaries are in
+The code had three readings, none by its authors. Faults at the libraries' boundaries are in
 [library-assumptions.md](library-assumptions.md).
 
 | Read | Not read |
 |---|---|
-| The main sources of `core`, `storage`, `server`, `client` and `cli`, and most of `testbed`, with the demo | The simulation's experiments, its cluster and its models of the bank and the ensemble |
-| The console's scripts, and its test | Its style sheets |
-| The simulation's runtime, audits, faults, history and workload | Its scripted tests of forced failovers, reads and speculation, and the end of those of witnesses |
-| `benchmarks/postgres`, but for three small classes | `benchmarks/reads`, and the scripts in `tools` |
-| Most cluster tests, and the larger unit tests of each module | About 30 small unit tests, and most fixtures |
+| The main sources of `core`, `storage`, `server`, `client` and `cli`, and most of `testbed`, with the demo | The simulation's cluster, and its models of the bank and the ensemble |
+| The console's scripts, and its tests | Its style sheets |
+| The simulation's runtime, audits, faults, history, workload, experiments and scripted tests | |
+| `benchmarks/postgres` but for three small classes, `benchmarks/reads`, and the scripts in `tools` and `bin` | |
+| Most cluster tests and larger unit tests, and every test class under 6 kB | Most fixtures |
 
-A script looked in every test for a method without an assertion. It found two, which assert in a helper. Another found no
-unused method or constant, and a third no broken link and no unknown option in the docs. Code that changed during the second reading was
-not read again.
+A script looked in every test for a method without an assertion. It found two, which assert in a helper. Another found one
+constant that only a test used, and a third no broken link and no unknown option in the docs. The third reading covered the export, listing,
+audit, payroll, SDK and key-value code that had changed during the second.
 
 ## Defaults and guards
 
@@ -28,6 +28,11 @@ not read again.
 | `deployment.md` said that settings need a restart, and `reads.md` that they do not. Each process reads most of them from its own copy of the topology. A node with a lower `send_deadline_ms` than a gateway's would report a promotion too early. | The docs name the settings that need a restart, and the order in which to change that one. The default is the same everywhere. |
 | `pay` strips spaces around a key, and the HTTP API keeps them. | Kept. Spreadsheets add spaces, and a payroll that gains one between two runs would otherwise be paid twice. |
 | `ledger sign-off latest` may meet a newer incident than the one that was shown. | Kept. Blockers still apply, and `ledger show` prints the command with the incident's ID. |
+| The exports took a session token, as `openapi.yaml` says, and never checked it. A session with a lost token got a file instead of `token_lost`. | They check it, as the lists do. |
+| `credential revoke` stopped at the first unreadable file, so the routers after it kept the credential. | It tries every file, and then fails with the names of the others. |
+| The console named a command for withholding keys and releasing accounts, and no tool showed afterwards which keys were withheld. | A dialog does both, and the action logs list them. It needs keys or an explicit "none" before it releases an account, and refuses keys while a shard's ledgers are missing. A line with outer spaces is withheld in both forms: the API allows such a key, pasting adds spaces, and one key too many only makes a payout uncertain. |
+| The experiments' latencies covered only acknowledged payouts, and three printed no count, so lost requests would have improved them. | Each prints acknowledged and offered counts. At seed 0 none was lost. |
+| A payroll whose names change from composed to decomposed Unicode conflicts with its first run. | Kept. It pays nothing twice, and normalizing now would change the content of rows that earlier releases committed. |
 
 ## Structure
 
@@ -56,3 +61,18 @@ A search for similar code listed 294 pairs. 279 only had the same shape, such as
 
 The load generator's `DeadlineCallback` also stays. Netty's pool has a timeout of its own, but it did lose an acquisition
 under load, and a lost request would be missing from the history.
+
+## Second readings of changed checks
+
+| Change | Planted fault or comparison | Verdict |
+|---|---|---|
+| `8dd2844`, which excuses a truncated body | A candidate that cuts off its whole uncommitted tail, on seeds 0 to 1,199 | As strict. The same 14 seeds fail as under the original check, against 1 under `38cc4aa`. |
+| `a76dfe4`, the budget of lost disks | Seeds 0 to 1,999 with and without it | As strict. They run identically, and its test fails without it. |
+| `7eabfd4`, a new set-up for unequal trimming | The mutant `evidence-union` | As strict. It is caught, and the old set-up is in `WitnessRefillTest`. |
+| The audit's order check | A send after a pause whose overlapping resume was refused | Weaker, also beyond the narrowed promise. The old check is restored. |
+| The audit's excuse for damaged receipts | A mismatch in a ledger from before the damage | Weaker. Tightened, and now detected. |
+| The audit's excuse for an absent replacement | A stored replacement that disappears | Weaker, and not needed. Removed. |
+| The audit's promotion time under clock faults | A new epoch's payout that arrives 20 ms before a poll shows the promotion | Weaker by 0.14 to 0.63 s. Tightened: such a payout needs no lower bound. |
+
+Two scripted tests could pass too easily, and got an assertion each: one if all 15,000 reads were refused, and one that never
+looked whether a blocked ledger stayed unsigned.

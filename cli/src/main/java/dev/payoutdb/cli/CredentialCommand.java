@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +83,22 @@ final class CredentialCommand {
     void revokeCredential(@ArgGroup(multiplicity = "1") Target target, @Parameters(paramLabel = "NAME") String name)
             throws IOException {
         boolean found = false;
+        List<String> failures = new ArrayList<>();
         for (CredentialFile file : target.findFiles()) {
-            if (file.read().stream().anyMatch(credential -> credential.name().equals(name))) {
-                file.revoke(name);
-                spec.commandLine().getOut().printf("Revoked %s in %s%n", name, file.getPath());
-                found = true;
+            try {
+                if (file.read().stream()
+                        .anyMatch(credential -> credential.name().equals(name))) {
+                    file.revoke(name);
+                    spec.commandLine().getOut().printf("Revoked %s in %s%n", name, file.getPath());
+                    found = true;
+                }
+            } catch (IOException error) {
+                // The other routers must not keep accepting the credential because of this file.
+                failures.add("Cannot revoke %s in %s: %s".formatted(name, file.getPath(), error));
             }
+        }
+        if (!failures.isEmpty()) {
+            throw new CommandException(String.join("\n", failures));
         }
         if (!found) {
             throw new CommandException("There is no credential with name=" + name);

@@ -27,7 +27,9 @@ import dev.payoutdb.core.text.ControlCharacters;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -137,6 +139,12 @@ public final class PayoutdbCommand {
             return String.valueOf(error.getMessage());
         }
         // The message of a FileSystemException is only a path. Its class says what is wrong.
+        if (error instanceof NoSuchFileException missing) {
+            return missing.getFile() + " does not exist";
+        }
+        if (error instanceof AccessDeniedException denied) {
+            return "Permission to access %s is denied".formatted(denied.getFile());
+        }
         String message = error.getMessage() == null || error instanceof FileSystemException
                 ? error.toString()
                 : error.getMessage();

@@ -98,6 +98,9 @@ class ContradictionIT extends AbstractCommandTest {
                 "/v1/gap-ledgers",
                 "/v1/gap-ledgers/s0-e2",
                 "/v1/gap-ledgers/s0-e2/entries",
+                "/v1/gap-ledgers/s0-e2/export",
+                "/v1/incidents/incident-s0-e2/export",
+                "/v1/payout-export",
                 "/v1/payouts?state=uncertain")) {
             assertThat(send(createApiRequest(path, lostToken), 409)).contains("token_lost", "s0-e2");
         }

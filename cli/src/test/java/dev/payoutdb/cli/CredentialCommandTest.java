@@ -44,6 +44,23 @@ class CredentialCommandTest {
         runCommand("revoke", "alice").expectExit(1);
     }
 
+    @Test
+    void revokesOnTheOtherRoutersIfOneFileIsUnreadable() throws IOException {
+        Files.writeString(createRouterFile("router-east").getPath(), "{");
+        CredentialFile westFile = createRouterFile("router-west");
+
+        assertThat(runCommand("revoke", "initial").expectExit(1).errorOutput()).contains("router-east");
+
+        assertThat(westFile.read()).isEmpty();
+    }
+
+    @Test
+    void namesAMissingSecretsDirectory() {
+        assertThat(runCommand("list").expectExit(1).errorOutput())
+                .isEqualToIgnoringNewLines(
+                        "error: %s does not exist".formatted(directory.resolve("secrets/processes")));
+    }
+
     private CredentialFile createRouterFile(String name) throws IOException {
         Path secrets =
                 Files.createDirectories(directory.resolve("secrets/processes").resolve(name));

@@ -149,11 +149,8 @@ final class LedgerView {
         }
     }
 
-    /** A router of release 0.1.0 does not report them. */
     static List<String> getWithheldAccounts(GapLedger ledger) {
-        return ledger.forced() == null
-                ? List.of()
-                : requireNonNullElse(ledger.forced().withheldAccounts(), List.of());
+        return ledger.forced() == null ? List.of() : ledger.forced().withheldAccounts();
     }
 
     static String describeSignOff(GapLedger ledger) {

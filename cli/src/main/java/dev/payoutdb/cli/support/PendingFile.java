@@ -1,5 +1,7 @@
 package dev.payoutdb.cli.support;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,7 +26,11 @@ public final class PendingFile implements Closeable {
             throw new CommandException("The output path %s exists, and is not a regular file".formatted(path));
         }
         this.path = path.toAbsolutePath();
-        temporaryPath = Files.createTempFile(this.path.getParent(), "." + path.getFileName(), ".partial");
+        Path directory = requireNonNull(this.path.getParent());
+        if (!Files.isDirectory(directory) || !Files.isWritable(directory)) {
+            throw new CommandException("Cannot write %s: %s is not a writable directory".formatted(path, directory));
+        }
+        temporaryPath = Files.createTempFile(directory, "." + path.getFileName(), ".partial");
         temporaryPath.toFile().deleteOnExit();
         channel = FileChannel.open(temporaryPath, StandardOpenOption.WRITE);
         output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);

@@ -170,6 +170,13 @@ class PayrollFileTest {
                 .contains("--encoding");
     }
 
+    @Test
+    void namesTheMissingDirectoryOfAReport() throws IOException {
+        Path missingDirectory = directory.resolve("missing");
+        CommandRun run = runDryRun(HEADER, "--report", missingDirectory + "/report.csv");
+        assertThat(run.expectExit(1).errorOutput()).contains(missingDirectory + " is not a writable directory");
+    }
+
     private CommandRun runDryRun(String text, String... options) throws IOException {
         Path path = Files.writeString(directory.resolve("payroll.csv"), text);
         return CommandRun.run(Stream.concat(Stream.of("pay", path.toString(), "--dry-run"), Stream.of(options))

@@ -10,7 +10,6 @@ import java.net.URI;
  */
 public record BankProviderConfig(String adapter, URI url, String token, BankProvider.Limits limits) {
     public static final String DEFAULT_ADAPTER = "http";
-    public static final BankProvider.Limits DEFAULT_LIMITS = new BankProvider.Limits(1_000, 0);
 
     /** Omits the token. */
     @Override

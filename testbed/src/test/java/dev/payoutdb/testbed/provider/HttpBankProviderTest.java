@@ -384,7 +384,7 @@ class HttpBankProviderTest {
 
     private static BankProvider openAdapter(int port, String token) {
         BankProviderConfig config = new BankProviderConfig(
-                "http", URI.create("http://127.0.0.1:" + port), token, BankProviderConfig.DEFAULT_LIMITS);
+                "http", URI.create("http://127.0.0.1:" + port), token, new BankProvider.Limits(1_000, 0));
         return BankProviderFactory.openProvider(
                 config, new NettyEventLoop(LOOPS.next(), Runnable::run, Throwable::printStackTrace));
     }

@@ -96,7 +96,7 @@ public final class ExportEndpoints {
 
     private Future<List<Ledger>> readLedgers(Exchange exchange, List<Integer> shards) {
         List<Future<AdminReply>> replies = shards.stream()
-                .map(shard -> client.sendToPrimary(shard, AdminClient.LIST_LEDGERS, AdminClient.TIMEOUT_MS))
+                .map(shard -> client.sendInSession(exchange, shard, AdminClient.LIST_LEDGERS, AdminClient.TIMEOUT_MS))
                 .toList();
         return Future.all(replies).map(_ -> {
             List<Ledger> ledgers = new ArrayList<>();

@@ -156,7 +156,7 @@ final class ShardListing<T> {
         client.recordShown(exchange, shard, reply);
         endPosition = Math.min(endPosition, reply.getApplied().getPosition());
         for (Entry<T> entry : source.getEntries(shard, reply)) {
-            if (entry.position() > afterPosition && entry.position() <= throughPosition) {
+            if (entry.position() > afterPosition) {
                 if (items.size() == limit) {
                     return;
                 }
