@@ -89,7 +89,13 @@ final class Primary implements WitnessRetention {
         outbox = new Outbox(context, scope, commitLog);
         batches = new BatchMonitor(context, scope, commitLog);
         bodyRecovery = new BodyRecovery(
-                context, scope, commitLog, appender, this::getReachableBodySources, this::getIncarnation);
+                context,
+                scope,
+                commitLog,
+                appender,
+                this::getReachableBodySources,
+                this::getIncarnation,
+                peer -> followers.getReport(peer).getDurable().getPosition());
         claimScans = new ClaimScanServer(context, scope, commitLog, writes);
         reconciler = new Reconciler(context, scope, commitLog, appender, bodyRecovery, prefetch, outbox::isPulling);
         switchover = new Switchover(context, scope, commitLog, followers, outbox);

@@ -40,8 +40,11 @@ public final class BodyRecovery {
     /** The silence of a source after which entries may stay unresolved. It counts from before the promotion. */
     private static final long UNRESOLVED_SILENCE_MS = 2_000;
 
-    /** A source that has restarted may have another disk, and is searched again. */
-    private record Search(String source, long incarnation, long ledgerEpoch) {}
+    /**
+     * A source is searched again after a restart, because it may have another disk. So is a follower that advances within
+     * the gap, because a late reply of the old primary may have brought it bodies.
+     */
+    private record Search(String source, long incarnation, long ledgerEpoch, long positionInGap) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -49,6 +52,7 @@ public final class BodyRecovery {
     private final PayoutAppender appender;
     private final Supplier<List<String>> reachableSources;
     private final ToLongFunction<String> incarnations;
+    private final ToLongFunction<String> followerPositions;
     private final ShardState state;
     private final Set<Search> completedSearches = new HashSet<>();
     private final Map<String, BodySearch> runningSearches = new TreeMap<>();
@@ -61,20 +65,27 @@ public final class BodyRecovery {
     private Runnable onIdle = () -> {};
     private int consecutiveFailureCount;
 
-    /** Creates the recovery. {@code reachableSources} lists the likeliest source first. */
+    /**
+     * Creates the recovery.
+     *
+     * @param reachableSources lists the likeliest source first
+     * @param followerPositions returns a follower's durable position, and 0 for any other source
+     */
     public BodyRecovery(
             ShardContext context,
             Scope scope,
             CommitLog commitLog,
             PayoutAppender appender,
             Supplier<List<String>> reachableSources,
-            ToLongFunction<String> incarnations) {
+            ToLongFunction<String> incarnations,
+            ToLongFunction<String> followerPositions) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
         this.appender = appender;
         this.reachableSources = reachableSources;
         this.incarnations = incarnations;
+        this.followerPositions = followerPositions;
         state = context.getState();
     }
 
@@ -140,7 +151,12 @@ public final class BodyRecovery {
     }
 
     private Search createSearch(String source, long ledgerEpoch) {
-        return new Search(source, incarnations.applyAsLong(source), ledgerEpoch);
+        Ledger ledger = state.getLedgers().find(ledgerEpoch);
+        long position = followerPositions.applyAsLong(source);
+        long positionInGap = ledger == null || position <= ledger.getBodySearchPosition()
+                ? 0
+                : Math.min(position, ledger.getEndPosition());
+        return new Search(source, incarnations.applyAsLong(source), ledgerEpoch, positionInGap);
     }
 
     private void searchNext() {

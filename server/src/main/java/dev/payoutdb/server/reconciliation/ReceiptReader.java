@@ -23,6 +23,8 @@ final class ReceiptReader {
 
     private static final long STORE_TIMEOUT_MS = 2_000;
     private static final long PROVIDER_TIMEOUT_MS = 15_000;
+    private static final long PROBE_INTERVAL_MS = 500;
+    private static final long PROBE_TIMEOUT_MS = 1_500;
     private static final long RETRY_DELAY_MS = 200;
     private static final int MAX_ATTEMPTS_PER_PAGE = 3;
     private static final int SLICE_RECEIPTS = 4_000;
@@ -132,12 +134,37 @@ final class ReceiptReader {
         void requestPage(ReceiptRead read, int attempt) {
             String gateway = gatewaySelector.get();
             boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
-            scope.request(
+            Scope exchange = context.createScope();
+            Runnable onFailed = scope.guard(() -> {
+                exchange.close();
+                retryPage(gateway, read, attempt);
+            });
+            exchange.request(
                     gateway,
                     context.createMessage().setReceiptRead(read),
                     isKnownAlive ? timeoutMs : SILENT_GATEWAY_TIMEOUT_MS,
-                    reply -> receivePage(read, reply.getReceiptPage(), attempt),
-                    () -> retryPage(gateway, read, attempt));
+                    reply -> {
+                        exchange.close();
+                        scope.guard(() -> receivePage(read, reply.getReceiptPage(), attempt))
+                                .run();
+                    },
+                    onFailed);
+            if (!read.hasStoredAfterPosition()) {
+                scheduleProbe(exchange, gateway, onFailed);
+            }
+        }
+
+        /** Tells a silent gateway from a slow provider. A gateway answers a read without a source at once. */
+        private void scheduleProbe(Scope exchange, String gateway, Runnable onSilent) {
+            Runnable scheduleNext = () -> scheduleProbe(exchange, gateway, onSilent);
+            exchange.schedule(
+                    PROBE_INTERVAL_MS,
+                    scope.guard(() -> exchange.request(
+                            gateway,
+                            context.createMessage().setReceiptRead(ReceiptRead.getDefaultInstance()),
+                            PROBE_TIMEOUT_MS,
+                            _ -> scheduleNext.run(),
+                            () -> (isPulling.test(gateway) ? scheduleNext : onSilent).run())));
         }
 
         private void receivePage(ReceiptRead read, ReceiptPage page, int attempt) {

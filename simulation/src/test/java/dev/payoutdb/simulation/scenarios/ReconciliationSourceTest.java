@@ -6,8 +6,10 @@ import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.history.CommittedRecord;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
@@ -18,8 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** A reconciliation waits for the sources of bodies that answer, and not for silent ones. */
-class BodySourceTest extends Scenario {
+/** A reconciliation waits for the sources that answer, and not for silent ones. */
+class ReconciliationSourceTest extends Scenario {
     @SeededTest
     void doesNotWaitForAWitnessThatDiedWithThePrimary(long seed) {
         start(seed);
@@ -115,6 +117,61 @@ class BodySourceTest extends Scenario {
                 .anyMatch(chunk -> chunk.getFirstPosition() == position && chunk.getBodiesMissing());
         search.remove();
         assertThat(awaitGapStatus(key, GapStatus.RECOVERED).getGapSource()).isEqualTo(firstPrimary.getName());
+    }
+
+    @SeededTest
+    void searchesAFollowerAgainThatGetsBodiesFromALateReplyOfTheOldPrimary(long seed) {
+        start(seed);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        network.dropPackets(packet -> packet.isReplication() && !packet.involves(eastReplica.getName()));
+        PacketFilter lateReplies = network.holdPackets(
+                packet -> matchTo(eastReplica, MessageCase.FETCH_REPLY).test(packet)
+                        && packet.envelope().getFetchReply().getChunksList().stream()
+                                .anyMatch(chunk -> !chunk.getBodies().isEmpty()));
+        String key = writePayout();
+        awaitMatch(lateReplies);
+        List<Packet> heldReplies = lateReplies.removeAndTakePackets();
+        network.dropPackets(matchFrom(standby, MessageCase.FETCH_REPLY));
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::destroy);
+        awaitSignOff();
+        assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.UNRESOLVED);
+        heldReplies.forEach(network::route);
+        assertThat(awaitGapStatus(key, GapStatus.RECOVERED).getGapSource()).isEqualTo(eastReplica.getName());
+    }
+
+    @SeededTest
+    void asksTheProviderThroughAnotherGatewayWhenOneGoesSilent(long seed) {
+        PacketFilter lookups = holdLookupOfUncertainPayout(seed);
+        getMachine(lookups.removeAndTakePackets().getFirst().destination()).cutPower();
+        assertThat(measureSignOffMs()).isLessThan(3_000);
+    }
+
+    @SeededTest
+    void waitsForASlowLookupOfAGatewayThatAnswers(long seed) {
+        PacketFilter lookups = holdLookupOfUncertainPayout(seed);
+        // Without a bank connection it stops pulling, so only its answers show that it is alive.
+        setBankConnected(false);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(lookups.getMatchCount()).isEqualTo(1);
+        assertThat(getModel().areLedgersSignedOff()).isFalse();
+        setBankConnected(true);
+        lookups.remove();
+        assertThat(measureSignOffMs()).isLessThan(1_000);
+    }
+
+    /** Fails over with an uncertain payout, and returns the filter that holds the new primary's lookup of it. */
+    private PacketFilter holdLookupOfUncertainPayout(long seed) {
+        start(seed);
+        bank.setFaults(BankFaults.createLostRequests());
+        awaitState(writePayout(), PayoutState.UNCERTAIN);
+        bank.clearFaults();
+        PacketFilter lookups = network.holdPackets(matchFrom(standby, MessageCase.RECEIPT_READ)
+                .and(packet -> packet.envelope().getReceiptRead().hasLookup()));
+        awaitPromotionAfter(firstPrimary::destroy);
+        awaitMatch(lookups);
+        return lookups;
     }
 
     /** Returns the key of an unsent payout whose body only the primary and the witness in east have. */
