@@ -148,9 +148,58 @@ the gain, and the peak memory rose:
 | The five nodes' CPU time, s | 46 to 51 | 37 to 43 |
 | Peak RSS, MiB | 559 to 564 | 587 to 604 |
 
-**Open: a site that dies in stages.** The [audit](promise-audit.md) twice saw 7.2 s between promotion and result, after east lost power
-and then went silent. That equals `ChunkFetcher`'s three timeouts of 1, 2 and 4 s, so a body search probably began on a
-source that had just answered. This is a guess from the duration, and is not fixed.
+## A silent source
+
+The [audit](promise-audit.md) twice saw 2.8 s of detection and 7.2 s between promotion and result, after east was cut off from
+west's nodes and then lost its power. The guess from the duration was right: `ChunkFetcher`'s timeouts of 1, 2 and 4 s.
+
+**Wrong guess: the site died in stages.** What mattered was the earlier cut. A standby that hears no primary surveys the
+witnesses all the time. It picks the source of bodies after 350 ms of silence, from answers that may be 500 ms old, and so
+sometimes picks the witness that died with the primary. Searches ran one at a time, and the result waited for them.
+
+| Option | Verdict |
+|---|---|
+| Pick the witness from newer answers | Not enough: any source can die during its search. |
+| Shorter timeouts, or cancel when heartbeats stop | Rejected. A slow link delays heartbeats behind pages, and its source may have the last copy. |
+| Let the search run on, but stop waiting for a source that is silent | Chosen (6c803d3) |
+
+A source is silent if it has sent neither a heartbeat nor any reply, also to a request that has ended. The next source is read
+after 1 s of silence, and entries stay unresolved after 2 s. A witness that died with the primary has been silent for longer
+than that when the reconciler's wait of 700 ms ends.
+
+**Failure: one threshold of 1 s.** The test in which every reply of the witness is delayed by 1.5 s then signed off with an unresolved entry,
+which the old code had recovered in time. It also fails if only heartbeats count.
+
+Epoch start to sign-off in the simulation (`ReconciliationSourceTest`, seeds 1 to 3):
+
+| Case | Before, ms | After, ms |
+|---|---|---|
+| The witness dies with the primary, after a cut | 7,190, 7,195, 7,195 | 890, 885, 885 |
+| The witness dies during its search, and a replica has the body (from its death) | 7,095, 7,100, 7,100 | 1,360, 1,360, 1,365 |
+| A gateway dies during a lookup at the provider (from its death) | 15,160, 15,165, 15,160 | 2,160, 2,160, 2,160 |
+
+The last row was found by reading. A lookup may take 15 s, so the primary now probes the gateway meanwhile, and takes another
+if it neither answers nor pulls. Pulls alone would not do: a gateway without rate capacity does not pull.
+
+On a local cluster under `bench load`, each primary was partitioned from its standby, and east was then killed with `--silent`.
+Promotion to result, in seconds, in alternating runs on 22 shared cores:
+
+| Cluster | Load average | Before (a76dfe4) | After |
+|---|---|---|---|
+| 1 shard, three runs, 1,100 to 3,200 entries | 19 to 35 | **7.40**, **7.10**, 0.76 | 0.78, 0.98, 0.81 |
+| 4 shards, run 1 | 64, 68 | **7.44**, **7.42**, 0.81, 0.82 | 0.98, 0.97, 0.90, 0.92 |
+| 4 shards, run 2 | 95, 108 | 0.86, 0.86, **7.13**, 0.99 | 1.53, 1.29, 1.44, 1.29 |
+| 4 shards, run 3 | 70, 63 | 0.79, 0.80, 0.76, 0.80 | 0.84, 0.82, 0.77, 0.80 |
+| 1 shard, one run, about 50,000 entries | 26, 23 | 1.30 | 1.52 |
+
+So the race hit 5 of 16 failovers before. After the change none of 16 stalled; how many of those picked the dead witness was not
+recorded. The first "after" run had the single threshold. `bench load` marked five runs as failed, four before and one after. In the four whose
+output was kept, every promise held, and the unresolved entries had receipts. The script had restarted east so late that
+they were recovered and paid while the checker ran; the logs of one run confirm that order. The first run's output was not kept.
+
+**The 2.8 s are the [damping](failure-timeout.md#damping), by design.** The audit's previous scenario had ended with a failover and a
+switchover back, about 18 s before this death. With that sequence the simulation detects the death after 2,835, 2,810 and 2,831 ms, and
+with 39 s between them after 1,434, 1,404 and 1,423 ms. All local runs above took 1.40 to 1.44 s.
 
 ## A gap of 500,000
 

@@ -93,7 +93,7 @@ Findings 1 to 8 are from the audit of 0.1.0: seven local runs up to `4d37a2b`, w
 | 11 | One invalid receipt made `audit` retry for 120 s and fail, or fail with a null pointer's message. | Fixed in `3d5b50c`, and checked again. |
 | 12 | A router in an isolated site shows the deposed primary's counts until the partition ends: with `serving` for up to 1.2 s after the promotion, and then with `unavailable`. They were documented as null. | Documented in 0.2.0, and fixed since. |
 | 13 | Concurrent equal pauses or resumes all get 200, but not all are recorded: 580 were missing, each concurrent with a recorded one. | Documented in 0.2.0, and fixed since. |
-| 14 | East lost its power 4 s after replication was cut, and was silent from 0.4 s later. Detection took 2.8 s, and reconciliation 7.2 to 7.4 s for about 1,100 entries, in both such runs. When east was only isolated, they took 1.4 s and at most 0.8 s. | **Open.** The cause is unknown. It costs time, and no payout. |
+| 14 | East lost its power 4 s after replication was cut, and was silent from 0.4 s later. Detection took 2.8 s, and reconciliation 7.2 to 7.4 s for about 1,100 entries, in both such runs. When east was only isolated, they took 1.4 s and at most 0.8 s. | Fixed: the search for bodies waited for the dead witness. The 2.8 s are the damping after a recent promotion ([failover-speed.md](failover-speed.md#a-silent-source)). |
 
 ## Changes to the checks
 

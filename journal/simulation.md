@@ -218,10 +218,12 @@ its whole uncommitted tail, 14 of seeds 0 to 1,199 failed the old check, and 1 o
 excuse). The excuse now also needs an unacknowledged payout and a later epoch that started at or before the chunk: all 14 fail, and 711181 passes.
 
 Reading found no safety fault in `b624140` or `6f1027e`, and no weaker assertion in `6ac8d17` or `4d3417c`. On `8dd2844`, all 25 mutants are caught.
-Two other planted faults pass every scripted test and 400 seeds, even with the old check, so these rules have no simulation test:
+Two other planted faults pass every scripted test and 400 seeds, even with the old check, so these rules had no simulation test:
 `LogFetcher.storeChunk` keeps its own copy with bodies, and `Primary.mayReload` waits for the search.
 
 The two tests of bug 13 now also block the search for 3 s. With that, the node's test fails if `mayReload` ignores the search.
+`ReconciliationSourceTest` now covers the other rule, which is the mutant `fetch-keeps-bodies`. Its first version passed with the
+mutant, because a batch had fsynced the commit mark, so the test now asserts that the chunk is fetched again.
 
 ## The four failures of release 0.2.0
 
@@ -253,3 +255,13 @@ seeds would have been the wrong answer. Four more invariants are now checked at 
 
 The first draft of `seal-forgotten` failed 12 of 3,000 seeds on correct code. It took the answer to a status query for a seal,
 and on a stuck disk that answer overtakes the replies to earlier appends.
+
+## A follower that gets a body after its search
+
+In seed 214133 (106b44a), a partition held the old primary's last fetch reply. The new primary searched that follower, whose log ended
+at the replay point. The reply then arrived with the last copy of a body, and the entry stayed unresolved for good, because a
+completed search was repeated only after a restart.
+
+Dropping replies of an old epoch would satisfy the check, and lose the body. Instead a follower is searched again whenever its reported
+position has advanced within the gap, while entries are unresolved. With only that change, the seed passes on 106b44a. One window remains:
+a follower that is told to load a snapshot between such a reply and its next report, at most 200 ms and an fsync later.
