@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.provider;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.payoutdb.storage.disk.Directories;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -43,7 +44,10 @@ public final class ProviderServer implements AutoCloseable {
     public static ProviderServer start(Path dataDirectory, String host, int port, String token, String settingChanges)
             throws IOException {
         checkArgument(!token.isBlank(), "The provider's token must not be empty");
-        Files.createDirectories(dataDirectory);
+        // An existing directory may be a shared one, such as /tmp, so only the log in it is restricted.
+        if (!Files.exists(dataDirectory)) {
+            Directories.createPrivateDirectory(dataDirectory);
+        }
         SettingsFile settingsFile = new SettingsFile(dataDirectory);
         ReceiptLog log = ReceiptLog.open(dataDirectory);
         Vertx vertx = Vertx.vertx(new VertxOptions()

@@ -6,8 +6,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +61,7 @@ final class ReceiptLog implements AutoCloseable {
             if (log.file.tryLock() == null) {
                 throw new IOException("Another provider process uses " + path);
             }
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
             log.recoverLog();
             parent.force(true);
         } catch (IOException | RuntimeException e) {

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,16 @@ class ProviderServerTest {
         assertThat(receipts.findValuesAsText("result")).containsExactly("paid", "declined");
         assertThat(callApi(200, "GET", "/v1/stats", "").get("duplicate_count").asInt())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void keepsItsLogAndANewDirectoryPrivate() throws IOException {
+        Path newDirectory = directory.resolve("new");
+        ProviderServer.start(newDirectory, "127.0.0.1", 0, TOKEN).close();
+
+        assertThat(Files.getPosixFilePermissions(newDirectory)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        assertThat(Files.getPosixFilePermissions(directory.resolve(ReceiptLog.FILE_NAME)))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @Test
