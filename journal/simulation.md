@@ -265,3 +265,12 @@ completed search was repeated only after a restart.
 Dropping replies of an old epoch would satisfy the check, and lose the body. Instead a follower is searched again whenever its reported
 position has advanced within the gap, while entries are unresolved. With only that change, the seed passes on 106b44a. One window remains:
 a follower that is told to load a snapshot between such a reply and its next report, at most 200 ms and an fsync later.
+
+## A forced failover that ran twice
+
+In seed 222909 (106b44a), the forced epoch 6 had committed, but a stuck disk kept its primary from applying it. A duplicate of the request,
+with `expected_epoch` 5, was therefore accepted. The node took epoch 7 as a forced one, and crashed. No witness had that epoch's records, so
+the shard needed a third forced failover, which the simulated operator never sends. An operator's retry has the same effect as the duplicate.
+
+A forced request had been exempt from cancellation by a newer epoch, because witnesses may show one that never committed. It is now
+dropped once the node itself has committed a newer epoch. With only that change, the seed passes on 106b44a.

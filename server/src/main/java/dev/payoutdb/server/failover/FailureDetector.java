@@ -124,6 +124,10 @@ public final class FailureDetector {
                 && !requestedPlan.isForced()) {
             requestedPlan = null;
         }
+        // A repeated request must not force a second failover. One whose first never committed is still needed.
+        if (context.getCommitted().getEpoch() > requestedEpoch) {
+            requestedPlan = null;
+        }
         PromotionPlan plan = requestedPlan;
         if (plan == null || !plan.isForced()) {
             long forcedEpoch = survey.getForcedEpoch();

@@ -433,6 +433,24 @@ class ForcedFailoverTest extends Scenario {
         confirmAndSignOff();
     }
 
+    @SeededTest
+    void dropsARepeatedRequestOnceTheForcedEpochHasStarted(long seed) {
+        startWithOneRegion(seed, 1);
+        loseEast();
+        PacketFilter commit = network.holdPackets(matchTo(standby, MessageCase.WITNESS_APPEND_REPLY));
+        operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
+        awaitMatch(commit);
+        PacketFilter survey = network.holdPackets(
+                matchTo(standby, MessageCase.WITNESS_STATUS).or(matchTo(standby, MessageCase.COORDINATOR_REPLY)));
+        operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
+        awaitMatch(survey);
+        cluster.runFor(100);
+        awaitPromotionAfter(commit::remove);
+        survey.remove();
+        assertNoPromotion();
+        confirmAndSignOff();
+    }
+
     /** Leaves the nodes of east stopped, with discarded records that reach beyond the end of the new log. */
     private void forceFailoverPastEastsRecords() {
         network.dropPackets(packet ->
