@@ -56,6 +56,8 @@ failover is accepted without such a proof, because a restarted node could give n
 **A pause against a resume.** Comparing the pause's arrival with the resume's *append* refuses an emergency pause that was held together
 with an earlier resume. I first compared the two lower bounds. `keepsTheOutboxOpenWhenAnEarlierPauseArrivesLate` failed on one seed:
 a resume from west, sent just after the pause, had the lower bound. The pause is now compared with the resume's upper bound.
+So a pause can lose to a resume that arrived up to one read earlier. Refusing it only with proof would fail that same test, so the SDK
+sends a refused pause again instead.
 
 **Sites.** ZooKeeper has no single clock. Each coordinator notes when it first saw a site's record, and reports that age. It reads
 the sites twice a second, and the router makes all three read after a change, so that the age is not 0 at the next request.
@@ -75,6 +77,18 @@ A router in an isolated site showed the old primary's counts, as `serving` for u
 |---|---|
 | Hide the counts when the primary's heartbeats have been silent | The primary waits twice the failure timeout, and an operator's failover does not wait at all. |
 | The primary confirms its epoch with two witnesses, as for a current read | Chosen. It adds a round trip to a witness to each status request. Polls are unchanged. |
+
+## On a local cluster
+
+One shard, one run each, at a load average of about 50 on 32 cores:
+
+| Case | Result |
+|---|---|
+| A resume held at the west router, by HTTP and by `outbox resume`; then a pause through east | 409 for both, and the outbox stayed paused |
+| A held declaration, and then a withdrawal through east | 409 for the declaration |
+| Pause through east and resume through west, five times without a delay | 10 of 10 got 200 |
+| 12 equal concurrent resumes | 12 got 200, and 12 were recorded |
+| East isolated | Its router showed `unavailable` and null in 5 of 5 replies |
 
 ## Limit
 

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorClient {
     public static final int MAX_NEWEST_ACTION_COUNT = 2_000;
 
+    private static final int MAX_PAUSE_ATTEMPT_COUNT = 5;
+
     private final RequestExecutor executor;
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -147,8 +149,17 @@ public final class OperatorClient {
                 new SessionTokens());
     }
 
+    /** A pause that a concurrent resume or a promotion has overtaken is sent again, because paused is the safe state. */
     public OutboxState pauseOutbox(int shard, String reason) {
-        return postAction("/v1/shards/" + shard + "/outbox/pause", reason, OutboxState.class);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return postAction("/v1/shards/" + shard + "/outbox/pause", reason, OutboxState.class);
+            } catch (PayoutdbException.PreconditionException error) {
+                if (attempt == MAX_PAUSE_ATTEMPT_COUNT) {
+                    throw error;
+                }
+            }
+        }
     }
 
     /** Lifts the present pause. It fails with {@code version_conflict} rather than undo one that was sent after this call. */

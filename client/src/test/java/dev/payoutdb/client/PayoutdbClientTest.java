@@ -88,6 +88,17 @@ class PayoutdbClientTest {
     }
 
     @Test
+    void sendsAnOvertakenPauseAgain() {
+        replies.addAll(List.of(
+                new Reply(409, formatProblem(409, "version_conflict", "not_committed"), "t"),
+                new Reply(200, "{\"shard\": 0, \"outbox_paused\": true}", "t")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(client.createOperatorClient().pauseOutbox(0, "Stop").outboxPaused())
+                    .isTrue();
+        }
+    }
+
+    @Test
     void namesTheSamePauseInEveryAttemptOfAResume() {
         replies.addAll(List.of(
                 new Reply(200, "{\"pause_version\": null}", "t"),
