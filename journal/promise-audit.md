@@ -8,7 +8,8 @@ repository.
 **Result at `9c4a2a0`.** In four runs with 386,583 acknowledged keys and 48 promotions, no acknowledged payout was lost
 outside a forced failover's unknown range, no key or replacement chain arrived twice, and no read broke its token or
 budget. Ten runs on the three commits before it, with 1,144,900 keys, had the same result. The audit of 0.2.0 made six
-findings, 9 to 14. Two were fixed, three were settled by narrowing a document, and **finding 14 is open**.
+findings, 9 to 14, all fixed since. A [later pass](#load-clocks-security-and-rebuilt-witnesses) added payroll-day load, clock
+faults, security and rebuilt witnesses, and made findings 15 to 18, of which **18 is open**.
 
 ## Method
 
@@ -73,7 +74,7 @@ The counts are the sums of the four runs on `9c4a2a0`, unless the row says other
 | Shard status is current | 910 values of `payouts_at_risk` cover the stalled payouts; 58 of 6,621 values of `payout_count` were old | Kept, except as finding 12 says |
 | Account numbers are masked | 1,180,838 answers | Kept |
 
-At `4d37a2b`, and not repeated since: no secret or full account number in logs, metrics or arguments; private data and
+At `4d37a2b`: no secret or full account number in logs, metrics or arguments; private data and
 secret directories; and no access to 64 ports or 27 operations without a certificate, token or role.
 
 ## Findings
@@ -95,22 +96,69 @@ Findings 1 to 8 are from the audit of 0.1.0: seven local runs up to `4d37a2b`, w
 | 13 | Concurrent equal pauses or resumes all get 200, but not all are recorded: 580 were missing, each concurrent with a recorded one. | Documented in 0.2.0, and fixed since. |
 | 14 | East lost its power 4 s after replication was cut, and was silent from 0.4 s later. Detection took 2.8 s, and reconciliation 7.2 to 7.4 s for about 1,100 entries, in both such runs. When east was only isolated, they took 1.4 s and at most 0.8 s. | Fixed: the search for bodies waited for the dead witness. The 2.8 s are the damping after a recent promotion ([failover-speed.md](failover-speed.md#a-silent-source)). |
 
+## Load, clocks, security and rebuilt witnesses
+
+The promises were listed again from the documents, and the same client and checker were extended. All runs were local, on a
+shared machine at load averages of 24 to 117. No completed run lost an acknowledged payout, sent a key twice, or broke a
+token or a budget. Two runs ended with an unavailable shard, so their records could not be checked.
+
+| Run | Commit | Seed | Acknowledged keys | Promotions | Result |
+|---|---|---|---|---|---|
+| Payroll day, 4 shards | `3dabdb0` | 70102 | 799,481 | 4 | No flag |
+| Clock faults | `3dabdb0` | 70103 | 84,540 | 8 | Finding 12 only |
+| Rebuilt witnesses | `3dabdb0` | 70101 | | | **Both shards unavailable,** with 12,238 payouts at risk: the fault of simulation seeds 42103 and 64202, at the first attempt |
+| Held operator requests | `6968456` | 70204 | 112,456 | 2 | No flag under the strict checks of findings 9 and 13. Finding 15. |
+| Security and limits | `106b44a` | 70412 | 67,342 | 2 | Finding 16 |
+| Rebuilt witnesses | `106b44a` | 70313 | | | Two losses of a region recovered. **The third left a shard unavailable:** finding 18. |
+| Rebuilt witnesses, in another order | `106b44a` | 70313 | 165,176 | 20 | No flag in five losses of a region, after one check was corrected |
+| A region lost during a snapshot load | `6c803d3` | 70513 | 28,185 | 3 | No flag |
+| Rebuilt witnesses, in the order that failed | `04a3bb0` | 70313 | 79,830 | 13 | **Finding 18 again.** No other flag. |
+
+| Area | Workload and faults | Evidence |
+|---|---|---|
+| Payroll day | 4,125 payouts/s in batches of 100 to 1,000, and 17,457 answers/s, with every follower stalled for 125 s. Then a primary was destroyed, and then east. | No write or read was refused during the stall, and the write rate fell by 1.5%. 567,847 ledger entries matched their ranges. 2.6 million answers were checked against a budget, and 1.9 million against a token. The 32 unresolved entries were recovered by a replay. |
+| Wall clocks | 935 steps of single processes through libfaketime, from 0.5 s to -20 h and +400 days, during eight kinds of fault, with `provider_request_bound_ms=7000`. Two clocks also left the certificates' validity. Monotonic clocks and the provider kept the true time. | No step caused a failover, a stale answer or a second arrival. Ledgers' timestamps were wrong by the offset. |
+| Mutual TLS | Each transport and ZooKeeper port, with no certificate, plaintext, TLS 1.2, and certificates that were foreign, expired, premature, unsigned or of another process, purpose or cluster | 310 refusals. Valid certificates were accepted on the same ports. Every listening port is in the topology. |
+| Roles and revocation | Every operation with nine kinds of token on both routers. The certificates of a primary, a gateway, a witness and a router were revoked under load. | 549 replies as documented. A revoked token was refused after 1 s. After 2.5 s, 73 new connections were refused and 19 open ones were closed. |
+| Leaks | Logs at debug level, metrics, arguments, commands' output and error replies, also for malformed JSON and CSV around an account number | No token, key or full account number |
+| Limits | Fields, bodies, items, headers, the 60 s timeouts, and the connection and memory limits of a 128 MiB router | 131 probes as documented |
+| Rebuilt witnesses | With retention of 500 positions and the other region stalled: nodes reloaded from snapshots and promoted, two witnesses emptied or left behind in turn, and the region destroyed. Also its loss while the other region's only running node loads a snapshot. | The runs above. Each scenario asserts that it reached its case. |
+
+Planted violations were detected by each new check of a promise: a leaked token and account number, a changed result for each of
+20 kinds of probe, an answer from a revoked node, refused writes and a 61 s old answer during the stall, a lost gap, a failover on
+a clock step, a send before the sign-off under clock faults, and a late resume.
+
+| | Finding | Outcome |
+|---|---|---|
+| 15 | A pause got `version_conflict`, and a resume sent 0.3 s before it took effect, when a partition held both in one router. | No promise was broken. Since `9ec1307` the SDK sends the pause again. Not checked again. |
+| 16 | The simulated provider's data directory, which holds full account numbers, had mode 0755. | Changed in `8e25df9`, and not checked again. |
+| 17 | No page said that a wall clock must be within the certificates' validity, which begins 24 h before `init`. | Documented. The process refuses to start, and names the cause. |
+| 18 | One west node was stopped at position 160,109. The other was stalled at 154,908 and loading a snapshot when east was destroyed. It gave up the snapshot, never stood, and logged no reason. The shard was unavailable for the 90 s until the run ended. | **Open at `9ec1307`.** It recurred with 91,322 and 85,152. The stopped node was started after 30 s, stood within 0.3 s, and nothing was lost. The witnesses had probably trimmed past the running node. In two other runs the loader was promoted although it was behind. The guarantees do not say that a region's loss needs the other region's most advanced node. |
+
 ## Changes to the checks
 
-No second reader has checked these three yet.
+A second reader found the three changes of the audit of 0.2.0 weaker than necessary, by planting errors that they missed. All three
+were tightened, and that reader confirmed it.
 
-- The order check followed finding 9. It compared requests that began 0.2 s apart, and now compares a request with those
-  answered before it began, which is weaker. A new scenario holds requests until they get 503, and then sends the opposite one.
-- In withheld runs, an ordinary later ledger may list the damaged receipts as contradictions, because they stay invalid.
-- In withheld runs, a replacement with a damaged receipt may be absent from the database, because it is refused while the
-  payout that it replaces is not cancelled. Its single arrival is still checked.
+- The order check again compares requests that began 0.2 s apart, beside those that had been answered.
+- In withheld runs, only the forced ledger and later ones may list contradictions, and only for the damaged receipts and their chains.
+- A replacement with a damaged receipt must again be in the database.
 
-The checks behind findings 12 and 13 are unchanged, and still raise their flags. Every flag of finding 12 is a reply about
-an epoch that had already been succeeded.
+The later pass changed these.
+
+- Under clock faults, P4 takes a promotion's time from the first poll that shows it, up to 0.63 s late, and a sign-off's time from its
+  request. An arrival from the old epoch in that delay is not seen. One from the new epoch is, as the second reader asked.
+- The lower bound of `payouts_at_risk` took a stall of one node for a stall of all, and raised 695 false flags. Such a stall now counts
+  while that node is the standby. No second reader has checked this yet.
+- After finding 18, its scenario was first judged wrong and split, so that the stopped node returned after 8 s. That was withdrawn:
+  the scenario again requires a promotion without that node, and then starts it so that the record can be checked.
+- Two security runs ended in errors of the probes. The first omitted the transport's preamble, so every port refused it, which only
+  the probe with a valid certificate revealed. It also expected an empty lookup to be refused, which the OpenAPI file allows.
 
 ## Not covered
 
-Payroll-day load, more than 3 shards, a forced failover or a destroyed site on separate machines, clock faults, full disks
-or witnesses, `provider_request_bound_ms`, late receipts, a lost coordinator quorum, certificate revocation, upgrades, the
-SDK, the console, and the exact value of `payouts_at_risk`, of which only a lower bound and the final 0 were checked.
+The full 40 shards and 200,000 reads/s; a forced failover or a destroyed site on separate machines; faults of monotonic clocks; full
+disks or witnesses; late receipts; a lost coordinator quorum; the authorization of single messages between processes; the revocation of
+ZooKeeper and HTTPS keys; topology changes other than revocation; corrupt stores; upgrades; the SDK; the console; `pay` beyond invalid
+files; alerts; and the exact value of `payouts_at_risk`, of which only a lower bound and the final 0 were checked.
 `audit` did not run on separate machines, because it refuses a remote provider without HTTPS.
