@@ -70,6 +70,10 @@ public final class WitnessLink {
         return fenced;
     }
 
+    public int getUsedCapacityPercent() {
+        return usedCapacityPercent;
+    }
+
     boolean isFull() {
         return usedCapacityPercent >= 100;
     }

@@ -173,7 +173,7 @@ public final class WitnessQuorum {
                 .setRound(round)
                 .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
-                .setTrimPosition(retention.getTrimPosition(link.getName()));
+                .setTrimPosition(retention.getTrimPosition(link));
     }
 
     public void receive(String witness, Envelope envelope) {

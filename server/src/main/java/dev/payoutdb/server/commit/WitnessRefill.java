@@ -65,12 +65,13 @@ final class WitnessRefill {
         link.resetToBase(appendFactory.get());
     }
 
-    /** Asks the other witnesses for their logs, and acts on the first that reaches the base. */
+    /** Asks the other witnesses for their logs, and copies from the first that has the records before the base. */
     private final class SourceSearch {
         private final LogSummary targetLog;
         private int openQueryCount;
         private boolean allAnswered = true;
-        private boolean decided;
+        private boolean hasTrimmedWitness;
+        private boolean copying;
 
         SourceSearch(LogSummary targetLog) {
             this.targetLog = targetLog;
@@ -94,31 +95,30 @@ final class WitnessRefill {
         }
 
         private void receiveStatus(String witness, WitnessStatus status) {
-            if (decided) {
+            if (copying) {
                 return;
             }
             LogSummary sourceLog = status.getLog();
             LogPoint base = context.getLog().getBase();
             boolean isTrimmed = sourceLog.getBase().getPosition() >= base.getPosition();
-            if (isTrimmed && status.getForcedEpoch() >= shardRecord.getForcedEpoch()) {
-                // That witness has trimmed so far, because each region had the log.
-                decided = true;
-                skipToBase();
-            } else if (!isTrimmed && LogSummaries.contains(sourceLog, base)) {
-                decided = true;
+            if (!isTrimmed && LogSummaries.contains(sourceLog, base)) {
+                copying = true;
                 copyEvidence(witness, status, targetLog);
             } else {
+                // A witness trims only what each region has.
+                hasTrimmedWitness |= isTrimmed && status.getForcedEpoch() >= shardRecord.getForcedEpoch();
                 finishQuery();
             }
         }
 
         private void finishQuery() {
-            if (--openQueryCount > 0 || decided) {
+            if (--openQueryCount > 0 || copying) {
                 return;
             }
             running = false;
-            // No witness has the evidence, or the operator has stated that the silent ones are dead.
+            // A forced failover is the operator's statement that the silent witnesses are dead.
             if (allAnswered
+                    || hasTrimmedWitness
                     || shardRecord.getForcedEpoch() == shardRecord.getGrant().getEpoch()) {
                 skipToBase();
             }

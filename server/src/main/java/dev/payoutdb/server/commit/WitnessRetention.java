@@ -6,5 +6,5 @@ public interface WitnessRetention {
     long getReplicatedPosition();
 
     /** Returns the position up to which {@code witness} may trim. */
-    long getTrimPosition(String witness);
+    long getTrimPosition(WitnessLink witness);
 }

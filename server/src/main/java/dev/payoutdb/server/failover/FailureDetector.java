@@ -24,18 +24,23 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this node stands for promotion. While the primary's heartbeats complete, it sends nothing. Otherwise it
  * surveys the witnesses, and stands when two of them report silence and a seal quorum answers.
  */
 public final class FailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
     private static final long POLL_INTERVAL_MS = 50;
     private static final long THIRD_WITNESS_WAIT_MS = 50;
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
     private static final long DAMPING_WINDOW_MS = 30_000;
     private static final int MAX_DAMPING_FACTOR = 4;
+    private static final long WARNING_INTERVAL_MS = 10_000;
 
     /** After a restart of the witnesses, the time that the last primary gets to come back. */
     private static final long COLD_START_DELAY_MS = 10_000;
@@ -69,6 +74,7 @@ public final class FailureDetector {
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
+    private long warnedAtMs = ShardContext.NEVER_MS;
     private @Nullable EvidencePrefetch prefetch;
     private long suspectedAtMs = Long.MAX_VALUE;
     private long observedEpoch;
@@ -138,6 +144,7 @@ public final class FailureDetector {
             commitTrimmedRecords(evidence.getBase());
             behindEvidence = !LogSummaries.contains(evidence, context.getCommitted());
             if (behindEvidence) {
+                warnBehindEvidence(evidence);
                 return;
             }
         }
@@ -147,6 +154,16 @@ public final class FailureDetector {
         if (plan != null && survey.hasCurrentRecord() && !context.getState().isReloading()) {
             requestedPlan = null;
             host.stand(createInputs(plan, statuses));
+        }
+    }
+
+    private void warnBehindEvidence(LogSummary evidence) {
+        if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS) {
+            warnedAtMs = context.getMonotonicMs();
+            LOG.warn(
+                    "Cannot stand: the witnesses' evidence after position={} does not continue this node's position={}. Start a node that is further ahead. A forced failover would lose the records in between.",
+                    evidence.getBase().getPosition(),
+                    context.getCommitted().getPosition());
         }
     }
 

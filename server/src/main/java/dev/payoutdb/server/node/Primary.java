@@ -50,6 +50,9 @@ import java.util.stream.Stream;
 final class Primary implements WitnessRetention {
     private static final long FETCH_HOLD_MS = 2_000;
 
+    /** Half of the level at which a witness alarms, so that a stalled replica raises no alarm and stops no write. */
+    private static final int REPLICA_RETENTION_CAPACITY_PERCENT = 25;
+
     private final ShardContext context;
     private final Scope scope;
     private final Leadership leadership;
@@ -278,14 +281,17 @@ final class Primary implements WitnessRetention {
         return followers.getReplicatedPosition();
     }
 
+    /** A witness with room also keeps what a lagging replica lacks, so that it can stand if the standby is lost too. */
     @Override
-    public long getTrimPosition(String witness) {
-        return active
-                ? Math.max(
-                        0,
-                        bodyRecovery.limitTrimPosition(witness, followers.getReplicatedPosition())
-                                - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS))
-                : 0;
+    public long getTrimPosition(WitnessLink witness) {
+        if (!active) {
+            return 0;
+        }
+        long position = bodyRecovery.limitTrimPosition(witness.getName(), followers.getReplicatedPosition());
+        if (witness.getUsedCapacityPercent() < REPLICA_RETENTION_CAPACITY_PERCENT) {
+            position = Math.min(position, followers.getSlowestPosition());
+        }
+        return Math.max(0, position - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS));
     }
 
     /** Returns the position up to which nodes may trim their logs. Their state keeps the bodies. */

@@ -36,6 +36,7 @@ public final class FollowerTracker {
     private final long startedAtMs;
     private Set<String> lostSites = Set.of();
     private long replicatedPosition;
+    private long slowestPosition;
 
     public FollowerTracker(ShardContext context, Scope scope, Leadership leadership, LongSupplier completedHeartbeat) {
         this.context = context;
@@ -56,7 +57,7 @@ public final class FollowerTracker {
 
     public void receive(String follower, FollowerReport report) {
         followers.put(follower, new Progress(report, context.getMonotonicMs()));
-        replicatedPosition = Math.max(replicatedPosition, computeReplicatedPosition());
+        updatePositions();
         sendAnnouncement(follower);
     }
 
@@ -85,7 +86,7 @@ public final class FollowerTracker {
                             .filter(DeclareSite::getLost)
                             .map(DeclareSite::getSite)
                             .collect(Collectors.toSet());
-                    replicatedPosition = Math.max(replicatedPosition, computeReplicatedPosition());
+                    updatePositions();
                 },
                 () -> {});
     }
@@ -113,6 +114,19 @@ public final class FollowerTracker {
     /** Returns the position that a node in each region, and the standby while it answers, has fsynced. */
     public long getReplicatedPosition() {
         return replicatedPosition;
+    }
+
+    /** Returns the position that every follower that answers has fsynced too. */
+    public long getSlowestPosition() {
+        return slowestPosition;
+    }
+
+    private void updatePositions() {
+        replicatedPosition = Math.max(replicatedPosition, computeReplicatedPosition());
+        slowestPosition = context.getPeerNodes().stream()
+                .filter(node -> isNew() || isReachable(node))
+                .mapToLong(this::getDurablePosition)
+                .reduce(replicatedPosition, Math::min);
     }
 
     /** Returns whether a follower that has not reported may still be on its way to do so. */

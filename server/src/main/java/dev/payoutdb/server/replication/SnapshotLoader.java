@@ -117,8 +117,7 @@ public final class SnapshotLoader {
         ByteString lastKey = page.getKeysList().getLast();
         // The header completes the copy. Asking for a further page would discard it if the source died now.
         if (ShardState.isHeaderKey(lastKey.toByteArray())) {
-            completeLoad(
-                    source, ShardState.parseAppliedPosition(page.getValuesList().getLast()));
+            completeLoad(source, ShardState.parseApplied(page.getValuesList().getLast()));
             return;
         }
         SnapshotRead next = SnapshotRead.newBuilder()
@@ -129,11 +128,15 @@ public final class SnapshotLoader {
         requestIfCapacity();
     }
 
-    private void completeLoad(String source, long snapshotPosition) {
+    private void completeLoad(String source, LogPoint applied) {
         ShardLog log = context.getLog();
         // The source may have restarted from an old disk since it asked for the load.
-        if (snapshotPosition <= log.getCommittedPosition()) {
-            abandonLoad(source, "this node already has position=" + snapshotPosition);
+        if (applied.getPosition() <= log.getCommittedPosition()
+                || applied.getEpoch() < context.getCommitted().getEpoch()) {
+            abandonLoad(
+                    source,
+                    "epoch=%d position=%d is not ahead of this node"
+                            .formatted(applied.getEpoch(), applied.getPosition()));
             return;
         }
         endTransfer();

@@ -64,9 +64,9 @@ public final class ShardState implements StateView {
         return Arrays.equals(key, StateTables.HEADER_KEY);
     }
 
-    /** Returns the applied position in the value of a header row. */
-    public static long parseAppliedPosition(ByteString header) {
-        return Protos.parse(StateHeader.parser(), header).getApplied().getPosition();
+    /** Returns the last applied record that the value of a header row names. */
+    public static LogPoint parseApplied(ByteString header) {
+        return Protos.parse(StateHeader.parser(), header).getApplied();
     }
 
     private void load() {

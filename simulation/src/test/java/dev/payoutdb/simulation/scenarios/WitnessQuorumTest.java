@@ -194,7 +194,7 @@ class WitnessQuorumTest extends Scenario {
     void copiesTheGapFromWitnessesThatHaveTrimmedDifferentAmounts(long seed) {
         start(seed, createEagerTrimming());
         PacketFilter stall = stallReplication();
-        network.dropPackets(matchTo(westReplica, MessageCase.FETCH_REPLY));
+        PacketFilter isolation = isolate(westReplica);
         String trimmedKey = writePayout();
         cluster.runFor(2_000);
         // The central witness learns neither of the trim nor of the second payout.
@@ -205,6 +205,7 @@ class WitnessQuorumTest extends Scenario {
         stallReplication();
         String lastKey = writePayout();
         standby.destroy();
+        isolation.remove();
 
         awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::destroy));
 
@@ -274,6 +275,41 @@ class WitnessQuorumTest extends Scenario {
         assertThat(pages)
                 .isNotEmpty()
                 .allMatch(page -> page.envelope().getChunkPage().getChunksCount() == 0);
+    }
+
+    @SeededTest
+    void keepsEvidenceForReplicasThatAreBehindTheStandby(long seed) {
+        start(seed, createEagerTrimming());
+        stallReplicas();
+        List<String> keys = writePayouts(3);
+        cluster.runFor(3_000);
+        standby.destroy();
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        assertThat(getNewestLedger().getKeys()).containsExactlyElementsOf(keys);
+    }
+
+    @SeededTest
+    void refusesNoWriteForStalledReplicas(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 40_000));
+        stallReplicas();
+        List<Packet> replies = recordPackets(packet -> packet.hasKind(MessageCase.WITNESS_APPEND_REPLY));
+
+        writePayouts(200);
+
+        assertThat(replies.stream()
+                        .mapToInt(reply ->
+                                reply.envelope().getWitnessAppendReply().getUsedCapacityPercent())
+                        .max()
+                        .orElseThrow())
+                .as("highest used capacity in percent")
+                .isBetween(25, 49);
+    }
+
+    private void stallReplicas() {
+        network.dropPackets(packet ->
+                packet.hasKind(MessageCase.FETCH_REPLY) && !packet.destination().equals(standby.getName()));
     }
 
     @SeededTest
