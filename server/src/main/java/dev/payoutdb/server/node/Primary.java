@@ -294,11 +294,16 @@ final class Primary implements WitnessRetention {
         return Math.max(0, position - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS));
     }
 
-    /** Returns the position up to which nodes may trim their logs. Their state keeps the bodies. */
+    /**
+     * Returns the position up to which nodes may trim their logs, whose index is on the heap. Their state keeps the bodies,
+     * and the witnesses keep the evidence for a region that lags.
+     */
     long getNodeTrimPosition() {
         long retainedPositions = context.getSetting(Setting.WITNESS_RETENTION_POSITIONS)
                 + context.getSetting(Setting.NODE_RETENTION_POSITIONS);
-        return Math.max(0, followers.getReplicatedPosition() - retainedPositions);
+        long lagLimitPosition =
+                context.getLog().getCommittedPosition() - context.getSetting(Setting.NODE_MAX_LAG_POSITIONS);
+        return Math.max(0, Math.max(followers.getReplicatedPosition(), lagLimitPosition) - retainedPositions);
     }
 
     /** Returns whether {@code follower} may replace its log and state with a snapshot. */

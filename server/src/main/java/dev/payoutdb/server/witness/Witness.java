@@ -7,7 +7,6 @@ import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.runtime.Environment;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.shard.ChunkReadQueue;
 import dev.payoutdb.server.shard.Messenger;
@@ -63,7 +62,7 @@ public final class Witness {
         environment.network().setReceiver(this::receiveEnvelope);
         Gauge.builder(
                         "payoutdb.witness.used.capacity.ratio",
-                        () -> (double) store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES))
+                        () -> WitnessStorage.computeUsedCapacity(store, environment))
                 .register(environment.metrics());
         Set<Integer> unusedShards = new TreeSet<>(
                 Maps.filterValues(shards, WitnessShard::isFormattedAndUnused).keySet());

@@ -151,8 +151,7 @@ final class WitnessShard {
                 .setEpoch(append.getGrant().getEpoch())
                 .setIncarnation(incarnation)
                 .setRound(append.getRound())
-                .setUsedCapacityPercent(
-                        (int) (100 * store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES)));
+                .setUsedCapacityPercent((int) (100 * WitnessStorage.computeUsedCapacity(store, environment)));
         if (acceptGrant(append.getGrant())) {
             reply.setResult(appendChunks(append, reply));
         } else {

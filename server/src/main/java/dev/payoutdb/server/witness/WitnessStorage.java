@@ -5,6 +5,8 @@ import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.WitnessMetadata;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.shard.ChunkPages;
 import dev.payoutdb.storage.log.LogStore;
@@ -34,6 +36,13 @@ public final class WitnessStorage {
     /** Returns the shard to which the log with {@code logId} in a witness's store belongs. */
     public static int getShard(int logId) {
         return logId % LOG_ID_STRIDE;
+    }
+
+    /** Returns the used share of the witness's disk capacity or of its heap capacity, whichever is larger. */
+    static double computeUsedCapacity(LogStore store, Environment environment) {
+        return Math.max(
+                (double) store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES),
+                (double) store.getChunkCount() / environment.getSetting(Setting.WITNESS_CAPACITY_CHUNKS));
     }
 
     WitnessMetadata getMetadata() {

@@ -63,6 +63,9 @@ public final class ClusterConfig {
                 (int) random.drawLogUniform(3, 1_000), random.drawChance(0.2) ? random.nextInt(20, 100) : 0);
         config.bankPageSize = (int) random.drawLogUniform(10, 1_000);
         config.declineProbability = random.nextBoolean() ? 0 : 0.1;
+        if (random.drawChance(0.3)) {
+            config.set(Setting.NODE_MAX_LAG_POSITIONS, random.drawLogUniform(1, 300) - 1);
+        }
         return config;
     }
 

@@ -52,6 +52,11 @@ final class ObservedLogStore implements LogStore {
     }
 
     @Override
+    public long getChunkCount() {
+        return delegate.getChunkCount();
+    }
+
+    @Override
     public void close() {
         delegate.close();
     }

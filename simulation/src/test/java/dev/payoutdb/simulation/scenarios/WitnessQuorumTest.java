@@ -307,6 +307,21 @@ class WitnessQuorumTest extends Scenario {
                 .isBetween(25, 49);
     }
 
+    @SeededTest
+    void refusesWritesAtItsCapacityOfChunksUntilTheRegionCatchesUp(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_CHUNKS, 50));
+        PacketFilter stall = stallReplication();
+        int writeCount = 0;
+
+        while (tryWrite(createSession(), createRequest()) instanceof Result.Success) {
+            assertThat(++writeCount).as("writes before the witnesses are full").isLessThan(30);
+        }
+
+        assertThat(writeCount).isGreaterThan(10);
+        stall.remove();
+        awaitReceipts(List.of(writePayout()));
+    }
+
     private void stallReplicas() {
         network.dropPackets(packet ->
                 packet.hasKind(MessageCase.FETCH_REPLY) && !packet.destination().equals(standby.getName()));

@@ -60,6 +60,24 @@ class WitnessRefillTest extends Scenario {
         assertLossOfEastLosesNothing();
     }
 
+    @SeededTest
+    void refillsWitnessesAfterTheNodesHaveTrimmedBeyondALaggingRegion(long seed) {
+        start(seed, createEagerTrimming().set(Setting.NODE_MAX_LAG_POSITIONS, 4));
+        network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+
+        writePayouts(5);
+        cluster.runFor(3_000);
+        replaceWitness(Site.WEST);
+        replaceWitness(Site.CENTRAL);
+        List<Packet> trims = recordPackets(matchTo(eastReplica, MessageCase.FETCH_REPLY));
+        cluster.runFor(1_000);
+
+        assertThat(trims.getLast().envelope().getFetchReply().getTrimPosition())
+                .isEqualTo(cluster.getMonitor().getHistory(0).getCommittedPosition() - 4);
+        assertLossOfEastLosesNothing();
+    }
+
     /** Drops the appends to a witness from the first record that west will not get. */
     private PacketFilter holdBackWitnessOnceWestLags(Site site) {
         int payoutCount = getModel().getPayouts().size() + 3;

@@ -67,6 +67,11 @@ public final class JournalLogStore implements LogStore {
     }
 
     @Override
+    public long getChunkCount() {
+        return context.segments().getLiveEntryCount();
+    }
+
+    @Override
     public void close() {
         journal.close();
     }

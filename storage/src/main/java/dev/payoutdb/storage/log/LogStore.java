@@ -18,6 +18,9 @@ public interface LogStore extends AutoCloseable {
     /** Returns the size of the journal's segments. */
     long getSizeBytes();
 
+    /** Returns the number of chunks that all logs retain. Each takes up to 30 bytes of heap. */
+    long getChunkCount();
+
     /** Fsyncs all changes, blocking, and closes the files. */
     @Override
     void close();

@@ -13,6 +13,7 @@ final class SegmentSet {
     private final EventLoop loop;
     private final NavigableMap<Long, Segment> segmentsByAddress = new TreeMap<>();
     private long liveBytes;
+    private long liveEntryCount;
     private long durableAddress;
     private boolean deleting;
     /** Written under this object's monitor, which keeps a background deletion from outliving {@link #close}. */
@@ -59,14 +60,20 @@ final class SegmentSet {
         return liveBytes;
     }
 
+    long getLiveEntryCount() {
+        return liveEntryCount;
+    }
+
     void retainEntry(long address, int size) {
         getSegmentAt(address).retainBytes(size);
         liveBytes += size;
+        liveEntryCount++;
     }
 
     void releaseEntry(long address, int size, long changeEndAddress) {
         getSegmentAt(address).releaseBytes(size, changeEndAddress);
         liveBytes -= size;
+        liveEntryCount--;
     }
 
     /** Deletes obsolete segments in the background, oldest first and one at a time, so that no crash leaves a hole. */
