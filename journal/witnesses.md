@@ -96,3 +96,39 @@ would otherwise keep answering from the abandoned history.
 
 The coverage path `snapshot.last-page` disappeared with this change. Since loads end at the header row, only empty snapshots had reached
 it, so it had stopped meaning that a load completes. It now counts the page with the header.
+
+A second reader found two more cases. The refill let the first answer decide, although a witness that release 0.2.0 had reset early looks
+trimmed; it now prefers any witness that has the evidence. And a source that restarts from an abandoned history can have a
+higher position in an older epoch, so the epochs are compared too.
+
+## Replicas behind the standby
+
+The audit stopped west's standby, which was 5,200 positions ahead of west's replica, and destroyed east. The shard stayed
+unavailable, and nothing said why. The witnesses had trimmed for the most advanced node of each region, as designed. But on a payroll day
+replicas are routinely further apart than the slack of 10,000 positions, which is about 10 s. "The standby is dead too" then meant a forced failover.
+
+| Option | Verdict |
+|---|---|
+| A larger fixed slack | It costs every witness that space always, and a hot shard outruns any number. |
+| Trim only below every follower | One stalled replica would fill the witnesses and stop the writes, so replication would no longer be asynchronous. |
+| **Below every reachable follower, while the witness is under a quarter full** | Chosen. The alarm is at half, so a stalled replica neither pages nor refuses. Beyond that the old rule applies. |
+
+A node that cannot stand for this reason now logs it, and the runbook says to start the stopped nodes before forcing anything.
+
+## The heap of the chunk index
+
+Sizing that quarter showed an older fault. The capacity counted only bytes, but the index takes 20 to 30 bytes of heap for each chunk,
+and at 300 payouts a second a shard's chunks hold one or two records. Appending small chunks to 40 logs with the witness's 768 MiB heap
+ended in `OutOfMemoryError` at 32.3 million. By calculation, 40 shards get there about 50 minutes into a region's outage, at about half of
+the 16 GiB: all witnesses would have died as the alarm began, and again at each restart. A node's log had no bound either.
+
+| Option | Verdict |
+|---|---|
+| A sparse index, or one on disk | It removes the limit, but rewrites the journal's reads, recovery and compaction. |
+| Only a larger heap | The smallest chunks would need over 6 GiB, and raising the capacity would bring the fault back. |
+| **A capacity in chunks, beside that in bytes** | Chosen, with 33.5 million chunks and a 2 GiB heap. The alarm and the refusal use the larger share. |
+
+With 33.5 million chunks and a heap of up to 4 GiB, the longest collection took 190 ms, and reopening the journal 9.8 s.
+
+A node now keeps at most 1.5 million positions for a lagging region, beyond its usual 510,000. That is safe only since the two changes above: the witnesses
+refill each other, and the region keeps its copy while it loads the snapshot.
