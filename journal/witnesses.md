@@ -128,7 +128,7 @@ the 16 GiB: all witnesses would have died as the alarm began, and again at each 
 | Only a larger heap | The smallest chunks would need over 6 GiB, and raising the capacity would bring the fault back. |
 | **A capacity in chunks, beside that in bytes** | Chosen, with 33.5 million chunks and a 2 GiB heap. The alarm and the refusal use the larger share. |
 
-With 33.5 million chunks and a heap of up to 4 GiB, the longest collection took 190 ms, and reopening the journal 9.8 s.
+At that capacity 956 MiB were live, the longest collection took 141 ms, and reopening the journal 8.5 s.
 
 A node now keeps at most 1.5 million positions for a lagging region, beyond its usual 510,000. That is safe only since the two changes above: the witnesses
 refill each other, and the region keeps its copy while it loads the snapshot.
