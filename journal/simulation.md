@@ -274,3 +274,13 @@ the shard needed a third forced failover, which the simulated operator never sen
 
 A forced request had been exempt from cancellation by a newer epoch, because witnesses may show one that never committed. It is now
 dropped once the node itself has committed a newer epoch. With only that change, the seed passes on 106b44a.
+
+## A settled key that blocked the next failover
+
+In seed 1659 (8e25df9), a forced ledger withheld keys whose receipts the provider served invalid, and was signed off. A switchover then
+read the gateways' stores after its replay position, 407. One still had the valid receipts of the discarded batch at position 704. Each was
+listed as a payout that the shard never committed, which paused the outbox until an operator would settle it a second time.
+
+A stored receipt for a withheld key is no longer a contradiction. One from the provider still is: it may be a late receipt for a key that was
+withheld only because a replacement named it. Skipping discarded batches by their epoch would need a change of the gateway's protocol, and would
+lose the receipts that settle resubmitted payouts.

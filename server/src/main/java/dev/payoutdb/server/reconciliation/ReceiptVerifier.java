@@ -61,7 +61,7 @@ final class ReceiptVerifier {
                 contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0);
             } else {
                 String explanation = payout == null
-                        ? verifyUnknown(receipt, forcedEpoch, outcome)
+                        ? verifyUnknown(receipt, source, forcedEpoch, outcome)
                         : verifyKnown(receipt, payout, source, forcedEpoch != 0, outcome);
                 contradiction =
                         explanation == null ? null : createContradiction(receipt.getIdempotencyKey(), explanation);
@@ -132,9 +132,18 @@ final class ReceiptVerifier {
         return secondReceipt;
     }
 
-    private @Nullable String verifyUnknown(Receipt receipt, long forcedEpoch, BatchOutcome.Builder outcome) {
+    private @Nullable String verifyUnknown(
+            Receipt receipt, String source, long forcedEpoch, BatchOutcome.Builder outcome) {
         if (forcedEpoch == 0) {
-            return "receipt_id=%s is for a payout that this shard never committed.".formatted(receipt.getReceiptId());
+            // A gateway's store still has the batches that a forced failover discarded, at positions that are used
+            // again.
+            // That ledger read their receipts from the provider, and withheld the keys that it could not restore.
+            boolean isSettled =
+                    !source.equals(PROVIDER_SOURCE) && state.getLedgers().isWithheld(receipt.getIdempotencyKey());
+            return isSettled
+                    ? null
+                    : "receipt_id=%s is for a payout that this shard never committed."
+                            .formatted(receipt.getReceiptId());
         }
         if (receipt.getBody().isEmpty() || appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0) {
             // The scan of the provider's log, which sign-off waits for, has the body.

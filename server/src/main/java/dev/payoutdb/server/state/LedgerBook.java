@@ -123,7 +123,7 @@ public final class LedgerBook {
     }
 
     /** Returns whether the bank may have paid {@code idempotencyKey} in an unknown range, without a readable receipt. */
-    boolean isWithheld(String idempotencyKey) {
+    public boolean isWithheld(String idempotencyKey) {
         return withheldKeys.contains(idempotencyKey);
     }
 

@@ -451,6 +451,24 @@ class ForcedFailoverTest extends Scenario {
         confirmAndSignOff();
     }
 
+    @SeededTest
+    void signsOffALaterFailoverWhoseGapReusesThePositionOfADiscardedBatch(long seed) {
+        startWithOneRegion(seed, 1);
+        getMachine("gateway-east").crash();
+        stallReplication();
+        List<String> keys = writePayouts(30);
+        awaitReceipts(keys);
+        cluster.runFor(1_000);
+        bank.invalidateReceipt(keys.getLast());
+        forceFailoverAndSettle();
+        stallReplication();
+        String key = writePayout();
+        awaitPromotionAfter(standby::crash);
+        awaitSignOff();
+        assertThat(getNewestLedger().getKeys()).containsExactly(key);
+        assertThat(getNewestLedger().getContradictions()).isEmpty();
+    }
+
     /** Leaves the nodes of east stopped, with discarded records that reach beyond the end of the new log. */
     private void forceFailoverPastEastsRecords() {
         network.dropPackets(packet ->
