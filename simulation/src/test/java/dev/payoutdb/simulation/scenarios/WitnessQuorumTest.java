@@ -291,6 +291,23 @@ class WitnessQuorumTest extends Scenario {
     }
 
     @SeededTest
+    void waitsForAStoppedNodeThatHasTheTrimmedRecords(long seed) {
+        start(seed, createEagerTrimming());
+        westReplica.crash();
+        List<String> keys = writePayouts(3);
+        cluster.runFor(5_000);
+        standby.crash();
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        westReplica.start();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+
+        awaitPromotionAfter(standby::start);
+
+        keys.forEach(this::readPayout);
+    }
+
+    @SeededTest
     void refusesNoWriteForStalledReplicas(long seed) {
         start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 40_000));
         stallReplicas();
