@@ -113,6 +113,7 @@ replicas are routinely further apart than the slack of 10,000 positions, which i
 | Trim only below every follower | One stalled replica would fill the witnesses and stop the writes, so replication would no longer be asynchronous. |
 | **Below every reachable follower, while the witness is under a quarter full** | Chosen. The alarm is at half, so a stalled replica neither pages nor refuses. Beyond that the old rule applies. |
 
+It also covers a region whose declaration as lost was not withdrawn, once its nodes answer again.
 A node that cannot stand for this reason now logs it, and the runbook says to start the stopped nodes before forcing anything.
 
 ## The heap of the chunk index

@@ -2,12 +2,16 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 
-/** Witnesses that serve several shards regain their space without further writes. */
+/** What witnesses keep for followers that lag, and how they fill up and regain their space. */
 class WitnessSpaceTest extends Scenario {
     @SeededTest
     void acceptsWritesAgainWhenAnIdleShardsChunksLieInTheOldestSegments(long seed) {
@@ -32,5 +36,86 @@ class WitnessSpaceTest extends Scenario {
         stall.remove();
         cluster.runFor(OBSERVATION_MS);
         writePayout();
+    }
+
+    @SeededTest
+    void keepsEvidenceForReplicasThatAreBehindTheStandby(long seed) {
+        start(seed, createEagerTrimming());
+        stallReplicas();
+        List<String> keys = writePayouts(3);
+        cluster.runFor(3_000);
+        standby.destroy();
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        assertThat(getNewestLedger().getKeys()).containsExactlyElementsOf(keys);
+    }
+
+    @SeededTest
+    void waitsForAStoppedNodeThatHasTheTrimmedRecords(long seed) {
+        start(seed, createEagerTrimming());
+        westReplica.crash();
+        List<String> keys = writePayouts(3);
+        cluster.runFor(5_000);
+        standby.crash();
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        westReplica.start();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+
+        awaitPromotionAfter(standby::start);
+
+        keys.forEach(this::readPayout);
+    }
+
+    @SeededTest
+    void refusesNoWriteForStalledReplicas(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 40_000));
+        stallReplicas();
+        List<Packet> replies = recordPackets(packet -> packet.hasKind(MessageCase.WITNESS_APPEND_REPLY));
+
+        writePayouts(200);
+
+        assertThat(replies.stream()
+                        .mapToInt(reply ->
+                                reply.envelope().getWitnessAppendReply().getUsedCapacityPercent())
+                        .max()
+                        .orElseThrow())
+                .as("highest used capacity in percent")
+                .isBetween(25, 49);
+    }
+
+    @SeededTest
+    void refusesWritesAtItsCapacityOfChunksUntilTheRegionCatchesUp(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_CHUNKS, 50));
+        PacketFilter stall = stallReplication();
+        int writeCount = 0;
+
+        while (tryWrite(createSession(), createRequest()) instanceof Result.Success) {
+            assertThat(++writeCount).as("writes before the witnesses are full").isLessThan(30);
+        }
+
+        assertThat(writeCount).isGreaterThan(10);
+        stall.remove();
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    @SeededTest
+    void completesAFailoverOnFullWitnesses(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 20_000));
+        PacketFilter stall = stallReplication();
+        int writeCount = 0;
+        while (tryWrite(createSession(), createRequest()) instanceof Result.Success) {
+            assertThat(++writeCount).as("writes before the witnesses are full").isLessThan(200);
+        }
+        awaitPromotionAfter(firstPrimary::destroy);
+        awaitSignOff();
+        stall.remove();
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    private void stallReplicas() {
+        network.dropPackets(packet ->
+                packet.hasKind(MessageCase.FETCH_REPLY) && !packet.destination().equals(standby.getName()));
     }
 }
