@@ -284,3 +284,12 @@ listed as a payout that the shard never committed, which paused the outbox until
 A stored receipt for a withheld key is no longer a contradiction. One from the provider still is: it may be a late receipt for a key that was
 withheld only because a replacement named it. Skipping discarded batches by their epoch would need a change of the gateway's protocol, and would
 lose the receipts that settle resubmitted payouts.
+
+## Open: a diverged node whose last report is not discarded
+
+In seed 250629 (ea7aa64), a forced failover had its replay position at 194. A node of the old region returned with 195 committed, but reported
+194, which it had fsynced. It then archived its log and state as diverged, and caught up from the start. The check `reported-records-lost` excuses
+that only if the reported record itself was discarded. No payout was seen to be lost, but the new primary had received the report of 194, and could
+have trimmed on it. Neither the check nor the node was changed.
+
+Before it, seeds 200,000 to 229,999 ran on 106b44a (214133 and 222909 failed), 230,000 to 247,999 on 04a3bb0, and 0 to 4,999 on ea7aa64 (none failed).
