@@ -32,6 +32,8 @@ The promises break only in rare orders of events, which real processes reach too
 | `e2725ac` | 100,200 (from seed 500,000; 662 simulated hours, 7.1 billion events) | 4 failures: bugs 12 to 14 |
 | `019e8cf`, with the fixes of bugs 13 and 14 | 20,000 (from seed 700,000) | 1 failure: [a check that was too strict](#a-body-that-was-never-committed) |
 | `6029b31`, with all 14 fixes | 100,000 (from seed 0; 660 simulated hours, 7.1 billion events) | 4 failures: [bugs 15 and 16, and the harness](#the-four-failures-of-release-020) |
+| `106b44a`, with the fixes of bugs 15 and 16 | 100,000 (from seed 1,000,000) | No failure |
+| `40e06db`, with bounded node logs | About 50,000 (from seed 2,000,000) | 6 failures of one [new bug](witnesses.md#the-heap-of-the-chunk-index) |
 
 On `6bf7dbb`, three ranges of 33,400 seeds were each stopped after 200 s, so their count is unknown. They printed one
 failure, seed 47035, which is bug 10.
@@ -264,7 +266,8 @@ completed search was repeated only after a restart.
 
 Dropping replies of an old epoch would satisfy the check, and lose the body. Instead a follower is searched again whenever its reported
 position has advanced within the gap, while entries are unresolved. With only that change, the seed passes on 106b44a. One window remains:
-a follower that is told to load a snapshot between such a reply and its next report, at most 200 ms and an fsync later.
+a follower that is told to load a snapshot between such a reply and its next report, at most 200 ms and an fsync later. It was closed
+afterwards: a fetch is told to reload only if it names the reported position.
 
 ## A forced failover that ran twice
 
@@ -290,6 +293,8 @@ lose the receipts that settle resubmitted payouts.
 In seed 250629 (ea7aa64), a forced failover had its replay position at 194. A node of the old region returned with 195 committed, but reported
 194, which it had fsynced. It then archived its log and state as diverged, and caught up from the start. The check `reported-records-lost` excuses
 that only if the reported record itself was discarded. No payout was seen to be lost, but the new primary had received the report of 194, and could
-have trimmed on it. Neither the check nor the node was changed.
+have trimmed on it. The node committed 195 only after that report, when it saw that the old witnesses had trimmed it, so no report could have warned the
+primary. The primary now counts a follower only once it has a record of the last forced epoch. The check forgets a node's reports when it is
+rightly told that it has diverged.
 
 Before it, seeds 200,000 to 229,999 ran on 106b44a (214133 and 222909 failed), 230,000 to 247,999 on 04a3bb0, and 0 to 4,999 on ea7aa64 (none failed).

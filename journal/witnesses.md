@@ -133,3 +133,7 @@ At that capacity 956 MiB were live, the longest collection took 141 ms, and reop
 
 A node now keeps at most 1.5 million positions for a lagging region, beyond its usual 510,000. That is safe only since the two changes above: the witnesses
 refill each other, and the region keeps its copy while it loads the snapshot.
+
+It also made the primary's base move while a refill waited for its answers, which I had overlooked. One witness's answer was judged against the old
+base, and the skip then went to the new one. The new check failed 6 of about 50,000 seeds on `40e06db` (2017118 was the first), and all six pass
+once a step whose base has moved is repeated.

@@ -68,6 +68,7 @@ final class WitnessRefill {
     /** Asks the other witnesses for their logs, and copies from the first that has the records before the base. */
     private final class SourceSearch {
         private final LogSummary targetLog;
+        private final LogPoint queriedBase = context.getLog().getBase();
         private int openQueryCount;
         private boolean allAnswered = true;
         private boolean hasTrimmedWitness;
@@ -117,9 +118,11 @@ final class WitnessRefill {
             }
             running = false;
             // A forced failover is the operator's statement that the silent witnesses are dead.
-            if (allAnswered
+            boolean maySkip = allAnswered
                     || hasTrimmedWitness
-                    || shardRecord.getForcedEpoch() == shardRecord.getGrant().getEpoch()) {
+                    || shardRecord.getForcedEpoch() == shardRecord.getGrant().getEpoch();
+            // The answers say nothing about the records that this node has trimmed since it asked.
+            if (maySkip && queriedBase.equals(context.getLog().getBase())) {
                 skipToBase();
             }
         }

@@ -92,7 +92,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         logServer = new LogServer(
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
-                (peer, incarnation) -> primary != null && primary.mayReload(peer, incarnation),
+                (peer, fetch) -> primary != null && primary.mayReload(peer, fetch),
                 () -> primary == null ? 0 : primary.getNodeTrimPosition(),
                 () -> primary != null && primary.holdsFetches());
         snapshotServer = new SnapshotServer(context, store);

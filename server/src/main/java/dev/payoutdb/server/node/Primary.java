@@ -4,6 +4,8 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Fetch;
+import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.PrimaryStatus;
@@ -306,9 +308,13 @@ final class Primary implements WitnessRetention {
         return Math.max(0, Math.max(followers.getReplicatedPosition(), lagLimitPosition) - retainedPositions);
     }
 
-    /** Returns whether {@code follower} may replace its log and state with a snapshot. */
-    boolean mayReload(String follower, long incarnation) {
-        return active && incarnation == getIncarnation(follower) && bodyRecovery.isSearched(follower);
+    /** Returns whether {@code follower}, as it was when it sent {@code fetch}, has been searched and may discard its data. */
+    boolean mayReload(String follower, Fetch fetch) {
+        FollowerReport report = followers.getReport(follower);
+        return active
+                && fetch.getIncarnation() == report.getIncarnation()
+                && fetch.getCommitted().equals(report.getDurable())
+                && bodyRecovery.isSearched(follower);
     }
 
     /** Returns the incarnation in the last message of a witness or a follower, or 0 if there was none. */

@@ -154,6 +154,11 @@ public final class FollowerTracker {
             return context.getLog().getCommittedPosition();
         }
         LogPoint durable = getReport(node).getDurable();
-        return context.getState().checkToken(durable) instanceof TokenCheck.Reached ? durable.getPosition() : 0;
+        // Until it has a record of the last forced epoch, a follower may yet find that it has diverged, and discard
+        // all.
+        boolean isLasting = durable.getEpoch() >= leadership.shardRecord().getForcedEpoch();
+        return isLasting && context.getState().checkToken(durable) instanceof TokenCheck.Reached
+                ? durable.getPosition()
+                : 0;
     }
 }

@@ -35,7 +35,7 @@ public final class LogServer implements StateListener {
 
     private final ShardContext context;
     private final ChunkReadQueue chunkReads;
-    private final BiPredicate<String, Long> mayReload;
+    private final BiPredicate<String, Fetch> mayReload;
     private final LongSupplier trimPosition;
     private final BooleanSupplier holdsFetches;
 
@@ -45,11 +45,11 @@ public final class LogServer implements StateListener {
     /**
      * Creates the server.
      *
-     * @param mayReload whether an incarnation of a follower may discard its data, because no ledger still needs it
+     * @param mayReload whether the follower that sent a fetch may discard its data, because no ledger still needs it
      */
     public LogServer(
             ShardContext context,
-            BiPredicate<String, Long> mayReload,
+            BiPredicate<String, Fetch> mayReload,
             LongSupplier trimPosition,
             BooleanSupplier holdsFetches) {
         this.holdsFetches = holdsFetches;
@@ -88,7 +88,7 @@ public final class LogServer implements StateListener {
         boolean isTrimmed = previous.getPosition() < log.getBase().getPosition()
                 && previous.getEpoch() <= log.getBase().getEpoch();
         if (isDiverged || isTrimmed) {
-            if (!mayReload.test(follower, fetch.getIncarnation())) {
+            if (!mayReload.test(follower, fetch)) {
                 return isExpired;
             }
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);

@@ -8,6 +8,7 @@ import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -120,6 +121,12 @@ public final class ProtocolMonitor {
                 checkReport(source, shard, envelope.getFollowerReport().getDurable());
             case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {
+                // That node must archive all its data, and the primary has not counted its reports.
+                if (envelope.getFetchReply().getResult() == FetchReply.Result.DIVERGED
+                        && getHistory(shard)
+                                .isDiscarded(envelope.getFetchReply().getPrevious())) {
+                    reportedPointsByDisk.remove(disksByProcess.get(packet.destination()));
+                }
                 for (LogChunk chunk : envelope.getFetchReply().getChunksList()) {
                     verifyCommitted(packet, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
                 }

@@ -40,6 +40,28 @@ class ForcedFailoverTest extends Scenario {
     }
 
     @SeededTest
+    void trimsNothingOnTheReportOfANodeThatLacksTheForcedEpoch(long seed) {
+        start(seed, createEagerTrimming().setOneRegionWitnesses());
+        awaitReceipts(List.of(writePayout()));
+        cluster.runFor(2_000);
+        cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+        forceFailover();
+        confirmAndSignOff();
+        PacketFilter stall = network.dropPackets(matchTo(eastReplica, MessageCase.FETCH_REPLY));
+        List<Packet> appends = recordPackets(matchFrom(standby, MessageCase.WITNESS_APPEND));
+
+        eastReplica.start();
+        cluster.runFor(3_000);
+
+        assertThat(appends.getLast().envelope().getWitnessAppend().getTrimPosition())
+                .isZero();
+        stall.remove();
+        cluster.runFor(3_000);
+        assertThat(appends.getLast().envelope().getWitnessAppend().getTrimPosition())
+                .isPositive();
+    }
+
+    @SeededTest
     void doesNotResendAPayoutWhoseBatchLiesInTheUnknownRange(long seed) {
         startWithOneRegion(seed, 1);
         String key = writeReplicatedUnsentPayout();

@@ -86,6 +86,25 @@ class SnapshotTest extends Scenario {
     }
 
     @SeededTest
+    void reloadsNoNodeWhoseLatestRecordsThePrimaryHasNotHeardOf(long seed) {
+        start(seed, createEagerTrimming());
+        PacketFilter reports = network.dropPackets(matchFrom(eastReplica, MessageCase.FOLLOWER_REPORT));
+        writePayout();
+        cluster.runFor(1_000);
+        PacketFilter stall = network.dropPackets(matchFrom(eastReplica, MessageCase.FETCH));
+        writePayouts(3);
+        cluster.runFor(5_000);
+        List<Packet> reads = recordPackets(matchFrom(eastReplica, MessageCase.SNAPSHOT_READ));
+
+        stall.remove();
+        cluster.runFor(5_000);
+
+        assertThat(reads).isEmpty();
+        reports.remove();
+        runUntil("the node loads a snapshot", () -> !reads.isEmpty());
+    }
+
+    @SeededTest
     void refusesASnapshotThatIsOlderThanItsOwnState(long seed) {
         start(seed, createEagerTrimming());
         writePayout();

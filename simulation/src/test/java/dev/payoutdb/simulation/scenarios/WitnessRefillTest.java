@@ -9,6 +9,7 @@ import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A primary whose log begins after the other region's position leaves no witness without the evidence in between. */
 class WitnessRefillTest extends Scenario {
@@ -75,6 +76,32 @@ class WitnessRefillTest extends Scenario {
 
         assertThat(trims.getLast().envelope().getFetchReply().getTrimPosition())
                 .isEqualTo(cluster.getMonitor().getHistory(0).getCommittedPosition() - 4);
+        assertLossOfEastLosesNothing();
+    }
+
+    @SeededTest
+    void skipsNoRecordsThatThePrimaryTrimsWhileItAsksTheOtherWitnesses(long seed) {
+        start(
+                seed,
+                createEagerTrimming().set(Setting.NODE_MAX_LAG_POSITIONS, 4).set(Setting.STATE_GENERATION_BYTES, 1));
+        writePayout();
+        cluster.runFor(2_000);
+        PacketFilter isolation = isolate(standby, westReplica);
+        awaitPromotionAfter(() -> restart(firstPrimary));
+        PacketFilter queries = network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_QUERY)
+                .and(matchTo(getWitness(Site.CENTRAL), MessageCase.WITNESS_QUERY)));
+        getWitness(Site.WEST).destroy();
+        getWitness(Site.WEST).start();
+        awaitMatch(queries);
+
+        clients.createSession(Site.EAST)
+                .writePayouts(Stream.generate(this::createRequest).limit(20).toList(), _ -> {});
+        cluster.runFor(3_000);
+
+        queries.remove();
+        replaceWitness(Site.CENTRAL);
+        stallReplication();
+        isolation.remove();
         assertLossOfEastLosesNothing();
     }
 
