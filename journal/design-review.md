@@ -73,6 +73,10 @@ under load, and a lost request would be missing from the history.
 | The audit's excuse for damaged receipts | A mismatch in a ledger from before the damage | Weaker. Tightened, and now detected. |
 | The audit's excuse for an absent replacement | A stored replacement that disappears | Weaker, and not needed. Removed. |
 | The audit's promotion time under clock faults | A new epoch's payout that arrives 20 ms before a poll shows the promotion | Weaker by 0.14 to 0.63 s. Tightened: such a payout needs no lower bound. |
+| `2e6c8bd`, which forgets a diverged node's reports | Reading only | As strict where the node's data is valid. That the primary does not count such reports is checked only by a scripted test. |
+
+The second reading of `245a6fc` missed that the primary's base can move during a refill. The simulation found it
+([witnesses.md](witnesses.md#the-heap-of-the-chunk-index)).
 
 Two scripted tests could pass too easily, and got an assertion each: one if all 15,000 reads were refused, and one that never
 looked whether a blocked ledger stayed unsigned.
