@@ -235,3 +235,15 @@ payouts behind were current after 3 s with either limit (ten cores of a busy mac
 
 One shard under `bench load --preload --duration 1800`, on the busy machine (5eb0642). Samples of the five nodes every 30 s
 stayed between 438 and 495 MiB, without a trend. The peak, which includes the preload and the check, was 538 MiB.
+
+## Release 0.3.0
+
+Case 1 on the idle machine, alternately, five times each:
+
+| | 0.2.0 (`3dabdb0`) | 0.3.0 (`249287c`) |
+|---|---|---|
+| Death to paying again, s | 2.39, 2.52, 2.55, 2.60, 2.63 | 2.46, 2.62, 2.60, 2.44, 2.66 |
+| Seal to sign-off, s | 0.57, 0.65, 0.53, 0.67, 0.72 | 0.74, 0.77, 0.86, 0.56, 0.80 |
+
+The total is unchanged within the noise. From seal to sign-off, four of five runs are above the old range, by about 0.1 s at the median.
+Earlier runs of 0.2.0 took 0.61 to 0.88 s, so that may be noise too. It was not profiled.
