@@ -34,6 +34,7 @@ The promises break only in rare orders of events, which real processes reach too
 | `6029b31`, with all 14 fixes | 100,000 (from seed 0; 660 simulated hours, 7.1 billion events) | 4 failures: [bugs 15 and 16, and the harness](#the-four-failures-of-release-020) |
 | `106b44a`, with the fixes of bugs 15 and 16 | 100,000 (from seed 1,000,000) | No failure |
 | `40e06db`, with bounded node logs | About 50,000 (from seed 2,000,000) | 6 failures of one [new bug](witnesses.md#the-heap-of-the-chunk-index) |
+| `2e6c8bd`, release 0.3.0 | 100,000 (from seed 0; 662 simulated hours, 7.2 billion events) | No failure |
 
 On `6bf7dbb`, three ranges of 33,400 seeds were each stopped after 200 s, so their count is unknown. They printed one
 failure, seed 47035, which is bug 10.

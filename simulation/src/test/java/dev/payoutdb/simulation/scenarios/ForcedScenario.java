@@ -1,0 +1,48 @@
+package dev.payoutdb.simulation.scenarios;
+
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.history.LedgerModel;
+import dev.payoutdb.simulation.runtime.Site;
+
+/** The steps of a forced failover, on a cluster with all witnesses in east. */
+abstract class ForcedScenario extends Scenario {
+    void startWithOneRegion(long seed, int shardCount) {
+        start(seed, new ClusterConfig().setOneRegionWitnesses().setShardCount(shardCount));
+    }
+
+    /** Lets west receive a payout, and then stalls replication before the payout is batched. */
+    String writeReplicatedUnsentPayout() {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        cluster.runFor(1_000);
+        stallReplication();
+        setBankConnected(true);
+        return key;
+    }
+
+    void loseEast() {
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        network.removeAllFilters();
+    }
+
+    void forceFailover() {
+        for (int shard : cluster.getShards()) {
+            operator.forceFailover(cluster.getNodes(shard).get(1), ClusterConfig.SPARE_WITNESS_GROUP);
+            runUntil("the forced epoch starts", () -> cluster.getModel(shard).getEpoch() > 1);
+        }
+    }
+
+    void confirmAndSignOff() {
+        runUntil("the bank holds no request", bank::isSettled);
+        for (int shard : cluster.getShards()) {
+            LedgerModel ledger =
+                    cluster.getModel(shard).getLedgers().lastEntry().getValue();
+            operator.confirmFence(shard, ledger.getEpoch());
+            runUntil("nothing blocks the sign-off", ledger::isReadyForSignOff);
+            operator.signOff(shard, ledger.getEpoch());
+            runUntil("the ledger is signed off", ledger::isSignedOff);
+        }
+    }
+}
