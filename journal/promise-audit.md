@@ -5,11 +5,74 @@ from the documents and `--help` alone, and checked them with a separate workload
 public API and the provider's log. Models that had not read the implementation wrote the checks. They are not in the
 repository.
 
-**Result at `9c4a2a0`.** In four runs with 386,583 acknowledged keys and 48 promotions, no acknowledged payout was lost
-outside a forced failover's unknown range, no key or replacement chain arrived twice, and no read broke its token or
-budget. Ten runs on the three commits before it, with 1,144,900 keys, had the same result. The audit of 0.2.0 made six
-findings, 9 to 14, all fixed since. A [later pass](#load-clocks-security-and-rebuilt-witnesses) added payroll-day load, clock
-faults, security and rebuilt witnesses, and made findings 15 to 18, of which **18 is open**.
+**Result at `2e6c8bd`, the code of release 0.3.0.** In 18 runs with 2,960,862 acknowledged keys and 145 promotions, no
+acknowledged payout was lost outside a forced failover's unknown range, no key or replacement chain arrived twice, and no read
+broke its token or budget. Every run passed every check at its first attempt. Of the 20 findings of all passes, none is open.
+Finding 18 leaves a documented limit. [Not covered](#not-covered) lists what no pass has checked.
+
+## Audit of 0.3.0
+
+The promises were listed again from the guarantees, the runbook and the changelog. The client, the checker and the older kinds of run
+are described under [Method](#method) and [Load, clocks, security and rebuilt witnesses](#load-clocks-security-and-rebuilt-witnesses).
+The local runs shared 20 cores, up to five clusters at a time, at load averages of 19 to 79.
+
+| Run | Seeds | Acknowledged keys | Promotions |
+|---|---|---|---|
+| Payroll day: 4 shards, 4,110 payouts/s and 17,620 answers/s, followers stalled for 125 s, then a primary and east destroyed | 83010 | 765,290 | 4 |
+| Mixed, manual and automatic sign-off | 83001, 83003 | 628,425 | 38 |
+| Machines, now also with east's five machines destroyed and replaced | 83101 | 214,921 | 28 |
+| Forced, with the outbox sending and paused | 83005, 83006 | 45,825 | 4 |
+| Withheld | 83007, 83008, 83009 | 171,918 | 12 |
+| Wall clocks | 83011 | 109,385 | 8 |
+| Security and limits | 83012 | 96,142 | 2 |
+| Rebuilt witnesses | 83013 | 180,617 | 20 |
+| Lagging replicas | 83014, 83019 | 343,832 | 6 |
+| Full witnesses | 83015 | 119,513 | 7 |
+| Upgrade | 83016 | 117,649 | 6 |
+| Coordinators and stores | 83017 | 131,728 | 9 |
+| A lowered send deadline | 83020 | 35,617 | 1 |
+
+Seven rehearsals on `ea7aa64`, with 971,860 keys, 49 promotions and seeds from 82005 to 82018, also raised no flag.
+
+| Promise | Evidence at `2e6c8bd` |
+|---|---|
+| P1: every acknowledged payout is in exactly one place | 3,079,004 acknowledgements match a stored payout. 184 ledgers match their ranges, counts and totals, with 952,892 entries. |
+| P1: no payout that no client sent, or that was `not_committed` | 2,964,336 stored payouts |
+| Running the payroll again recovers unresolved entries | 5,764 before the replay, none after |
+| P2: at most one arrival for each key | 2,961,714 receipts, each equal to a sent request; 500 replacement chains |
+| P3: a session sees its writes and never goes back | 5,222,728 payout and 191,377 account answers |
+| P3: a read is within its budget, also a 404 | 5,769,933 payout and 262,717 account answers |
+| P4: the old epoch acknowledges nothing new, and nothing is sent before the sign-off | 2,957,880 creations and 145 promotions. 9 payouts arrived up to 2.2 s after one promotion, while the provider held requests for 4 s, which is the documented limit. |
+| P5: refusals are explicit, and service returns | 34,940 replies with 503 have `Retry-After`; all 102 scenarios recovered |
+| No acknowledgement waits for a follower | None of 10,356 write requests was refused with every follower stalled, nor of 24,892 with replicas stalled |
+| A primary's loss leaves every entry recovered, and none uncertain | 38 promotions |
+| Idempotency | One creation and one content for each key; 162,215 conflicts |
+| A forced failover blocks the sign-off, withholds keys, and reports `token_lost`, also for an export | 225 lost tokens, 2 exports and 56 withheld cases. 2,209 keys were lost in unknown ranges. |
+| No pause, resume or declaration undoes a later one; each is recorded | 48,704 pairs, of which 7 overlapped; 40 pauses and resumes and 32 declarations got 503 in a partition; 1,243 acknowledged actions |
+| Shard status is current | 37,484 values of `payout_count`, and 8,152 of `payouts_at_risk` |
+| Exports and ranges are exact | 1,469 exports, and 1,569 ranges |
+| Mutual TLS, roles, revocation and limits | 284 refused peers, 549 replies by role, 73 refused certificates and 131 limits; no secret or account number in 120 MB of output |
+
+| New scenario | Faults | Observed |
+|---|---|---|
+| Lagging replicas | The primary and the standby destroyed together, five times, with every replica 28,000 to 130,000 positions and up to 3 minutes behind. Once after a switchover, and once after a witness was replaced. | Complete ledgers of 14,896 to 57,519 entries, all `recovered` |
+| Full witnesses | `witness_capacity_chunks` and `node_max_lag_positions` of 3,000. A stalled replica. Then four outages of a region until writes were refused, followed in turn by its return; by its declaration as lost and a rebuild; by the primary's loss; and by its return without replication. All but the third ended with the loss of the primaries' region, the last with the witnesses still full. | The replica filled at most 25%, and caused no refusal. Writes resumed each time, and the ledgers were exact. |
+| Upgrade | From `3dabdb0`, in the changelog's order. A primary destroyed before it and with only witnesses and gateways still old, and a region after it. | No flag. A pause outlasted the upgrade of the routers. |
+| Coordinators | Two killed, and then a primary. Two destroyed, and all three destroyed with a primary paused, each repaired as the runbook says. | None of 4,053 write requests was refused. Nothing failed over until the quorum was back. |
+| Stores | Bytes inverted in the journals of a primary and a witness, and in the tables of a stopped standby and a running primary. A witness formatted by mistake, while the other survivor lagged. | Each store was set aside, and no answer was wrong. The formatted witness formed no seal quorum. |
+| A destroyed site on machines | East destroyed 6 s after replication was cut | 3,782 entries, reconciled 0.8 s after the promotion |
+| A lowered send deadline | From 20 s to 1 s with a gateway isolated, and then the primary destroyed | The promotion waited 21.6 s, against 2.4 s on `3dabdb0`. **That control sent nothing late either,** so the run shows the wait, and not that the fault is gone. |
+
+All 34 kinds of error that were planted in these records were detected. The scenarios' own assertions about stores, coordinators and
+resumed writes have no planted error, other than a refused write. This pass only added checks.
+
+| | Finding | Outcome |
+|---|---|---|
+| 19 | The upgrade order named neither witnesses nor gateways. | Fixed in `249287c`, with the order that was tested. |
+| 20 | No page gave the settings' meanings or defaults. The reader was sent to a Java enum. | Fixed in `715ca9a`. |
+
+The rest of this file describes the earlier passes. The audit of 0.2.0, at `9c4a2a0` and the three commits before it, had 1,531,483
+keys and the same main result, and made findings 9 to 14. The next pass made findings 15 to 18.
 
 ## Method
 
@@ -48,7 +111,7 @@ Four rehearsals on `1fd65a6`, with seeds 9101 to 9104, made findings 9 to 11. Pr
 The checker detected each of 22 errors planted in a record, such as a dropped payout, entry, export row or action, a
 duplicate receipt, a stale read, a send before the sign-off, a low `payouts_at_risk`, and a paid withheld payout.
 
-## Promises
+## Promises in 0.2.0
 
 The counts are the sums of the four runs on `9c4a2a0`, unless the row says otherwise.
 
@@ -131,9 +194,9 @@ a clock step, a send before the sign-off under clock faults, and a late resume.
 | | Finding | Outcome |
 |---|---|---|
 | 15 | A pause got `version_conflict`, and a resume sent 0.3 s before it took effect, when a partition held both in one router. | No promise was broken. Since `9ec1307` the SDK sends the pause again. Not checked again. |
-| 16 | The simulated provider's data directory, which holds full account numbers, had mode 0755. | Changed in `8e25df9`, and not checked again. |
+| 16 | The simulated provider's data directory, which holds full account numbers, had mode 0755. | Fixed in `8e25df9`, and checked at `2e6c8bd`. |
 | 17 | No page said that a wall clock must be within the certificates' validity, which begins 24 h before `init`. | Documented. The process refuses to start, and names the cause. |
-| 18 | One west node was stopped at position 160,109. The other was stalled at 154,908 and loading a snapshot when east was destroyed. It gave up the snapshot, never stood, and logged no reason. The shard was unavailable for the 90 s until the run ended. | **Open at `9ec1307`.** It recurred with 91,322 and 85,152. The stopped node was started after 30 s, stood within 0.3 s, and nothing was lost. The witnesses had probably trimmed past the running node. In two other runs the loader was promoted although it was behind. The guarantees do not say that a region's loss needs the other region's most advanced node. |
+| 18 | One west node was stopped at position 160,109. The other was stalled at 154,908 and loading a snapshot when east was destroyed. It gave up the snapshot, never stood, and logged no reason. The shard was unavailable for the 90 s until the run ended. | At `04a3bb0` it recurred with 91,322 and 85,152. The stopped node was started after 30 s, stood within 0.3 s, and nothing was lost. The witnesses had probably trimmed past the running node. In two other runs the loader was promoted although it was behind. **Fixed for reachable replicas:** the unchanged scenario passes at `ea7aa64` and `2e6c8bd`. The guarantees now say that witnesses keep nothing for a replica that is unreachable, or that has filled a quarter of them. |
 
 ## Changes to the checks
 
@@ -149,7 +212,7 @@ The later pass changed these.
 - Under clock faults, P4 takes a promotion's time from the first poll that shows it, up to 0.63 s late, and a sign-off's time from its
   request. An arrival from the old epoch in that delay is not seen. One from the new epoch is, as the second reader asked.
 - The lower bound of `payouts_at_risk` took a stall of one node for a stall of all, and raised 695 false flags. Such a stall now counts
-  while that node is the standby. No second reader has checked this yet.
+  while that node is the standby. A second reader found that sound.
 - After finding 18, its scenario was first judged wrong and split, so that the stopped node returned after 8 s. That was withdrawn:
   the scenario again requires a promotion without that node, and then starts it so that the record can be checked.
 - Two security runs ended in errors of the probes. The first omitted the transport's preamble, so every port refused it, which only
@@ -157,8 +220,10 @@ The later pass changed these.
 
 ## Not covered
 
-The full 40 shards and 200,000 reads/s; a forced failover or a destroyed site on separate machines; faults of monotonic clocks; full
-disks or witnesses; late receipts; a lost coordinator quorum; the authorization of single messages between processes; the revocation of
-ZooKeeper and HTTPS keys; topology changes other than revocation; corrupt stores; upgrades; the SDK; the console; `pay` beyond invalid
+The full 40 shards and 200,000 reads/s; a forced failover on separate machines; faults of monotonic clocks; full disks; witnesses
+that are full in bytes, or at the default capacity; heap use in a long outage; the loss of the primary and the standby when every replica
+is unreachable or beyond a quarter of the witnesses' capacity; corrupt stores of gateways and coordinators; late receipts; the
+authorization of single messages between processes; the revocation of ZooKeeper and HTTPS keys; topology changes other than a
+revocation and one setting; `credential revoke` with an unreadable file; a downgrade; the SDK; the console; `pay` beyond invalid
 files; alerts; and the exact value of `payouts_at_risk`, of which only a lower bound and the final 0 were checked.
 `audit` did not run on separate machines, because it refuses a remote provider without HTTPS.
