@@ -107,3 +107,8 @@ the newest observation of each payout and account, outside the limit. A full his
 
 `chaos --seed 301 --failovers 40` on `9c4a2a0` injected 30 faults, with 41 failovers and 39,393 gap entries. P1 to P4 held for
 106,004 payouts. At its end 354 entries were unresolved and 1,953 payouts uncertain.
+
+`chaos --seed 301 --failovers 60` on `c78088c`, with the code of release 0.3.0, injected 42 faults, with 60 failovers and 60,282 gap entries.
+P1 to P4 held for 168,027 payouts. At its end 710 entries were unresolved, all after a destroyed site, and 1,480 payouts uncertain, all after a
+fault of a gateway or the provider. Four of those entries followed `destroy_site_and_resubmit`. That site died 2 ms into the injection, which
+resubmits only its own payouts, so they were probably older.
