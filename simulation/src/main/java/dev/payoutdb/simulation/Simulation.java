@@ -200,6 +200,10 @@ public final class Simulation {
                 .recordLoss(east.stream()
                         .filter(machine -> machine.getSpec().kind() != ProcessKind.WITNESS)
                         .toList());
+        // The spare witnesses are empty until the forced primaries have admitted them.
+        faults.getBudget()
+                .recordLoss(cluster.findMachines(
+                        machine -> machine.getSpec().witnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP)));
         east.forEach(keepsDisks ? Machine::cutPower : Machine::destroy);
         stall.remove();
         cluster.runFor(random.nextLong(3_000));
