@@ -35,6 +35,8 @@ The promises break only in rare orders of events, which real processes reach too
 | `106b44a`, with the fixes of bugs 15 and 16 | 100,000 (from seed 1,000,000) | No failure |
 | `40e06db`, with bounded node logs | About 50,000 (from seed 2,000,000) | 6 failures of one [new bug](witnesses.md#the-heap-of-the-chunk-index) |
 | `2e6c8bd`, release 0.3.0 | 100,000 (from seed 0; 662 simulated hours, 7.2 billion events) | No failure |
+| The same code | 100,000 (from seed 3,000,000) | 1 failure, [a defect of the harness](#a-spare-witness-that-was-never-admitted) |
+| `50faca4`, with its correction | The 10,000 forced seeds below 100,000 | No failure |
 
 On `6bf7dbb`, three ranges of 33,400 seeds were each stopped after 200 s, so their count is unknown. They printed one
 failure, seed 47035, which is bug 10.
@@ -299,3 +301,12 @@ primary. The primary now counts a follower only once it has a record of the last
 rightly told that it has diverged.
 
 Before it, seeds 200,000 to 229,999 ran on 106b44a (214133 and 222909 failed), 230,000 to 247,999 on 04a3bb0, and 0 to 4,999 on ea7aa64 (none failed).
+
+## A spare witness that was never admitted
+
+In seed 3068599 a shard had no primary after its forced failover. One spare witness had filled up during its first copy, and was not
+admitted yet. The primary lost power 274 ms after its promotion, and the fault budget then let a second spare lose its disk. Two
+witnesses were empty, so the nodes were right to refuse a seal. The budget now counts each spare as empty until it is admitted.
+
+An independent check confirmed the diagnosis, and compared 4,500 forced seeds before and after. Of 86 losses of a spare's data, 85 are still
+injected, and the missing one is that seed's.
