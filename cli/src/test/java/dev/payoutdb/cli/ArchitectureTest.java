@@ -20,7 +20,6 @@ import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Timer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -38,7 +37,7 @@ class ArchitectureTest {
 
     /** The code that connects the protocol to the operating system. */
     private static final DescribedPredicate<JavaClass> ADAPTERS = resideInAnyPackage(
-                    "..server.api..",
+                    "..server.router.api..",
                     "..server.config",
                     "..server.coordinator.zookeeper",
                     "..server.gateway.http",
@@ -96,28 +95,14 @@ class ArchitectureTest {
     /** The kinds of process meet only in the messages of {@code core}, and in {@code process}, which starts them. */
     @Test
     void processKindsDoNotDependOnEachOther() {
-        Map<String, List<String>> packagesByKind = Map.of(
-                "node",
-                        List.of(
-                                "node",
-                                "admin",
-                                "commit",
-                                "failover",
-                                "outbox",
-                                "reads",
-                                "reconciliation",
-                                "replication",
-                                "writes"),
-                "witness", List.of("witness"),
-                "gateway", List.of("gateway"),
-                "router", List.of("router", "api"),
-                "coordinator", List.of("coordinator"));
         LayeredArchitecture architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        packagesByKind.forEach((kind, packages) -> architecture
-                .layer(kind)
-                .definedBy(toServerPackages(packages))
-                .whereLayer(kind)
-                .mayNotAccessAnyLayer());
+        for (String kind : List.of("node", "witness", "gateway", "router", "coordinator")) {
+            architecture
+                    .layer(kind)
+                    .definedBy("dev.payoutdb.server." + kind + "..")
+                    .whereLayer(kind)
+                    .mayNotAccessAnyLayer();
+        }
         architecture.check(CLASSES);
     }
 
@@ -129,8 +114,7 @@ class ArchitectureTest {
                 List.of("shard", "reads"),
                 List.of("commit"),
                 List.of("writes", "outbox", "replication", "admin"),
-                List.of("failover", "reconciliation"),
-                List.of("node"));
+                List.of("failover", "reconciliation"));
         for (int level = 0; level < levels.size(); level++) {
             for (String name : levels.get(level)) {
                 List<String> forbidden = levels.stream()
@@ -140,10 +124,13 @@ class ArchitectureTest {
                         .toList();
                 noClasses()
                         .that()
-                        .resideInAnyPackage(toServerPackages(List.of(name)))
+                        .resideInAnyPackage(toNodePackages(List.of(name)))
                         .should()
                         .dependOnClassesThat()
-                        .resideInAnyPackage(toServerPackages(forbidden))
+                        .resideInAnyPackage(toNodePackages(forbidden))
+                        .orShould()
+                        .dependOnClassesThat()
+                        .resideInAPackage("dev.payoutdb.server.node")
                         .check(CLASSES);
             }
         }
@@ -205,7 +192,9 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    private static String[] toServerPackages(List<String> names) {
-        return names.stream().map(name -> "dev.payoutdb.server." + name + "..").toArray(String[]::new);
+    private static String[] toNodePackages(List<String> names) {
+        return names.stream()
+                .map(name -> "dev.payoutdb.server.node." + name + "..")
+                .toArray(String[]::new);
     }
 }

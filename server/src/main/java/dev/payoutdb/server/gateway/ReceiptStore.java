@@ -13,7 +13,7 @@ import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.shard.ReceiptPages;
+import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.KeyValueStore.Row;

@@ -4,7 +4,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.topology.ProcessKind;
-import dev.payoutdb.server.shard.ShardContext;
+import dev.payoutdb.server.node.shard.ShardContext;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -2,7 +2,7 @@ package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.node.Node;
-import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.payoutdb.server.process;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.payoutdb.server.api.ApiConfig;
-import dev.payoutdb.server.api.ApiServer;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.ApiConfig;
+import dev.payoutdb.server.router.api.ApiServer;
 import dev.payoutdb.server.security.CredentialFile;
 import dev.payoutdb.server.security.ProcessSecrets;
 import io.vertx.core.Future;

@@ -13,7 +13,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
-import dev.payoutdb.server.shard.Scope;
+import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

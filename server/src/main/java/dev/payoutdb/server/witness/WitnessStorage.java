@@ -8,7 +8,7 @@ import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
-import dev.payoutdb.server.shard.ChunkPages;
+import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.List;

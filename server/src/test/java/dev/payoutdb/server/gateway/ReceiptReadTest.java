@@ -12,7 +12,7 @@ import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
-import dev.payoutdb.server.shard.ReceiptPages;
+import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.util.ArrayList;

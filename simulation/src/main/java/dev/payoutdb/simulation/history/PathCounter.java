@@ -7,7 +7,7 @@ import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.WitnessAppendReply;
-import dev.payoutdb.server.state.ShardState;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Trace;
 import java.util.Locale;

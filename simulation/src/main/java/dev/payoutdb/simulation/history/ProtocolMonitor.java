@@ -19,7 +19,7 @@ import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Topology;
-import dev.payoutdb.server.shard.LogSummaries;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.transport.MessagePolicy;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Violation;

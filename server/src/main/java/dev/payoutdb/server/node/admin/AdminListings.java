@@ -1,0 +1,123 @@
+package dev.payoutdb.server.node.admin;
+
+import dev.payoutdb.core.payout.ListingPlan;
+import dev.payoutdb.core.proto.ActionListing;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.node.state.IndexEntry;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.server.node.state.ShardState;
+import java.util.Comparator;
+import java.util.List;
+
+/** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
+public final class AdminListings {
+    private static final int MAX_PAGE_ROWS = 2_000;
+    private static final int MAX_PAGE_BYTES = Network.MAX_MESSAGE_BYTES / 4;
+
+    private final ShardState state;
+
+    public AdminListings(ShardState state) {
+        this.state = state;
+    }
+
+    public AdminReply.Builder list(AdminRequest request) {
+        AdminReply.Builder reply = AdminReply.newBuilder()
+                .setResult(AdminResult.getDefaultInstance())
+                .setApplied(state.getApplied());
+        switch (request.getOperationCase()) {
+            case LIST_LEDGERS ->
+                state.getLedgers().getAll().forEach(ledger -> reply.addLedgers(AdminResults.createView(ledger)));
+            case LIST_PAYOUTS -> listPayouts(request.getListPayouts(), reply);
+            case LIST_ACTIONS -> listActions(request.getListActions(), reply);
+            default ->
+                reply.setResult(
+                        AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the operation."));
+        }
+        return reply;
+    }
+
+    private void listActions(ActionListing listing, AdminReply.Builder reply) {
+        long afterPosition = listing.getAfterPosition();
+        if (listing.getNewestCount() > 0) {
+            afterPosition = Math.max(
+                    afterPosition, state.findStartOfNewestActions(Math.min(listing.getNewestCount(), MAX_PAGE_ROWS)));
+        }
+        List<StoredOperatorAction> actions =
+                state.scanActions(afterPosition, Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS));
+        reply.addAllActions(actions);
+        if (!actions.isEmpty()
+                && !state.scanActions(actions.getLast().getPosition(), 1).isEmpty()) {
+            reply.setNextPosition(actions.getLast().getPosition());
+        }
+    }
+
+    private void listPayouts(PayoutListing listing, AdminReply.Builder reply) {
+        Ledger ledger = state.getLedgers().find(listing.getLedgerEpoch());
+        if (listing.getLedgerEpoch() != 0 && ledger == null) {
+            reply.setResult(AdminResults.createLedgerNotFound(listing.getLedgerEpoch()));
+            return;
+        }
+        if (!state.isReadable()) {
+            reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
+            return;
+        }
+        ListingPlan plan = ledger == null
+                ? ListingPlan.createForShard(listing)
+                : ListingPlan.createForLedger(listing, ledger.toStored());
+        long throughPosition = listing.hasThroughPosition() ? listing.getThroughPosition() : Long.MAX_VALUE;
+        long position = listing.getAfterPosition();
+        if (ledger != null) {
+            position = Math.max(position, ledger.getStart().getReplayPosition());
+            throughPosition = Math.min(
+                    throughPosition, ledger.isForced() ? ledger.getLastBodyPosition() : ledger.getEndPosition());
+        }
+        int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
+        long byteCount = 0;
+        for (IndexEntry entry : scanIndexes(plan, position, throughPosition, MAX_PAGE_ROWS)) {
+            position = entry.position();
+            StoredPayout payout = state.getPayout(entry.idempotencyKey());
+            long listedPosition = ledger == null
+                    ? payout.getCommitPosition()
+                    : PayoutRules.getEntryPosition(payout, ledger.getEpoch());
+            if (listedPosition == position && ListingPlan.matches(listing, payout.getState(), payout.getGapStatus())) {
+                reply.addPayouts(payout).addPayoutPositions(position);
+                byteCount += payout.getSerializedSize();
+                if (reply.getPayoutsCount() == limit || byteCount >= MAX_PAGE_BYTES) {
+                    break;
+                }
+            }
+        }
+        if (!scanIndexes(plan, position, throughPosition, 1).isEmpty()) {
+            reply.setNextPosition(position);
+        }
+    }
+
+    /** Returns the next entries of the plan's indexes, merged: at most {@code limit}, and none only at the end. */
+    private List<IndexEntry> scanIndexes(ListingPlan plan, long afterPosition, long throughPosition, int limit) {
+        List<List<IndexEntry>> pages = plan.indexes().stream()
+                .map(index -> switch (index) {
+                    case POSITIONS -> state.scanPositions(afterPosition, throughPosition, limit);
+                    case PENDING -> state.scanPending(afterPosition, limit);
+                    case AWAITING_RECEIPT -> state.scanAwaitingReceipt(afterPosition, limit);
+                })
+                .filter(page -> !page.isEmpty())
+                .toList();
+        // An index may have further entries after its page, which another index's page must not skip.
+        long completePosition =
+                pages.stream().mapToLong(page -> page.getLast().position()).reduce(throughPosition, Math::min);
+        return pages.stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.position() <= completePosition)
+                .sorted(Comparator.comparingLong(IndexEntry::position))
+                .limit(limit)
+                .toList();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.payoutdb.server.node.admin;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LedgerView;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PromotionRequest;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.TokenCheck;
+import java.util.Optional;
+
+/** Builds the answers to operators' requests. */
+public final class AdminResults {
+    private AdminResults() {}
+
+    public static AdminResult.Builder create(Code code, String message) {
+        return AdminResult.newBuilder().setCode(code).setMessage(message);
+    }
+
+    public static void reply(ShardContext context, String router, Envelope request, Code code, String message) {
+        context.send(
+                router,
+                Protos.createReply(request)
+                        .setAdminReply(AdminReply.newBuilder().setResult(create(code, message))));
+    }
+
+    /** Answers a promotion request whose {@code expected_epoch} is not {@code epoch}, and returns whether it was one. */
+    public static boolean refuseOtherEpoch(
+            ShardContext context, String router, Envelope request, PromotionRequest promotion, long epoch) {
+        if (promotion.getExpectedEpoch() != epoch) {
+            reply(
+                    context,
+                    router,
+                    request,
+                    Code.VERSION_CONFLICT,
+                    "expected_epoch=%d, but shard=%d has epoch=%d."
+                            .formatted(promotion.getExpectedEpoch(), context.shard(), epoch));
+        }
+        return promotion.getExpectedEpoch() != epoch;
+    }
+
+    /** Returns the refusal of {@code request} if the applied log lacks an entry of its session token. */
+    public static Optional<AdminResult.Builder> findTokenRefusal(ShardState state, AdminRequest request) {
+        for (LogPoint point : request.getTokenList()) {
+            AdminResult.Builder result = AdminResult.newBuilder();
+            result.setCode(
+                    switch (state.checkToken(point)) {
+                        case TokenCheck.Reached _ -> Code.OK;
+                        case TokenCheck.NotReached _ -> Code.TOKEN_NOT_REACHED;
+                        case TokenCheck.Invalid _ -> Code.TOKEN_INVALID;
+                        case TokenCheck.Lost lost -> {
+                            result.setLedgerEpoch(lost.ledgerEpoch());
+                            yield Code.TOKEN_LOST;
+                        }
+                    });
+            if (result.getCode() != Code.OK) {
+                return Optional.of(result);
+            }
+        }
+        return Optional.empty();
+    }
+
+    static LedgerView createView(Ledger ledger) {
+        return LedgerView.newBuilder()
+                .setLedger(ledger.toStored())
+                .addAllSignOffBlockers(ledger.getSignOffBlockers())
+                .build();
+    }
+
+    static AdminResult.Builder createLedgerNotFound(long epoch) {
+        return create(Code.NOT_FOUND, "The shard has no gap ledger for epoch=%d.".formatted(epoch));
+    }
+}

@@ -1,0 +1,176 @@
+package dev.payoutdb.server.node.admin;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.server.node.state.ShardState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Commits operators' actions. Applying one checks its preconditions again, because an earlier record may overtake it,
+ * so each result is read from the state afterwards.
+ */
+public final class OperatorActions {
+    private final ShardState state;
+    private final CommitLog commitLog;
+    private final PauseOrder pauseOrder;
+
+    public OperatorActions(ShardState state, CommitLog commitLog, PauseOrder pauseOrder) {
+        this.state = state;
+        this.commitLog = commitLog;
+        this.pauseOrder = pauseOrder;
+    }
+
+    public void perform(OperatorActionList list, Consumer<AdminReply.Builder> onComplete) {
+        List<Supplier<AdminResult.Builder>> results = list.getActionsList().stream()
+                .map(action -> beginAction(action, list))
+                .toList();
+        commitLog.awaitAllApplied(() -> {
+            AdminReply.Builder reply = AdminReply.newBuilder()
+                    .setResult(AdminResult.getDefaultInstance())
+                    .setApplied(state.getApplied());
+            results.forEach(result -> reply.addActionResults(result.get()));
+            onComplete.accept(reply);
+        });
+    }
+
+    private Supplier<AdminResult.Builder> beginAction(OperatorAction action, OperatorActionList list) {
+        return switch (action.getActionCase()) {
+            case RESOLVE -> beginResolve(action);
+            case SET_OUTBOX_PAUSED -> beginOutboxAction(action, list);
+            case SIGN_OFF_LEDGER_EPOCH ->
+                beginLedgerAction(
+                        action,
+                        action.getSignOffLedgerEpoch(),
+                        ledger -> ledger.isSignedOff()
+                                ? !isRepetition(action, ledger.toStored().getSignedOffBy())
+                                : ledger.getSignOffBlockers().isEmpty(),
+                        ledger -> ledger.isSignedOff()
+                                ? ""
+                                : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
+            case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> beginSettlement(action);
+            case CONFIRM_FENCE_LEDGER_EPOCH ->
+                beginLedgerAction(
+                        action,
+                        action.getConfirmFenceLedgerEpoch(),
+                        ledger -> ledger.isForced()
+                                && !isRepetition(action, ledger.toStored().getFenceConfirmedBy()),
+                        ledger -> ledger.isForced()
+                                ? ""
+                                : "Only the ledger of a forced failover needs a fence confirmation.");
+            case ACTION_NOT_SET ->
+                () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
+        };
+    }
+
+    /** An action without effect is recorded too, unless the log has it with the same actor and reason. */
+    private static boolean isRepetition(OperatorAction action, Attribution recorded) {
+        return action.getAttribution().equals(recorded);
+    }
+
+    private Supplier<AdminResult.Builder> beginOutboxAction(OperatorAction action, OperatorActionList list) {
+        boolean isPause = action.getSetOutboxPaused();
+        Optional<String> conflict = pauseOrder.findConflict(isPause, list);
+        if (conflict.isPresent()) {
+            return () -> AdminResults.create(
+                    Code.VERSION_CONFLICT,
+                    "%s Now outbox_paused=%s. Send the request again if it still applies."
+                            .formatted(conflict.get(), state.getHeader().getOutboxPaused()));
+        }
+        pauseOrder.recordAppended(isPause, list, appendAction(action));
+        long pauseVersion = pauseOrder.getPauseVersion();
+        return () -> AdminResult.newBuilder().setPauseVersion(pauseVersion);
+    }
+
+    private Supplier<AdminResult.Builder> beginSettlement(OperatorAction action) {
+        boolean hasStatement = action.hasWithholdKeys() || action.getReleaseAccountIdsCount() > 0;
+        return beginLedgerAction(
+                action,
+                action.getSettleContradictionsLedgerEpoch(),
+                ledger -> !hasStatement || ledger.isForced(),
+                ledger -> hasStatement ? explainRefusedStatement(action, ledger) : "");
+    }
+
+    private static String explainRefusedStatement(OperatorAction action, Ledger ledger) {
+        if (!ledger.isForced()) {
+            return "Only the ledger of a forced failover takes withhold_keys or release_accounts.";
+        }
+        return action.getReviewedContradictionCount() >= ledger.getContradictionCount()
+                ? ""
+                : "contradiction_count=%d, but the ledger has %d. The keys are withheld. Review the others, and settle again."
+                        .formatted(action.getReviewedContradictionCount(), ledger.getContradictionCount());
+    }
+
+    /** Appends {@code action} if {@code isNeeded}. Afterwards, {@code explainFailure} is empty if it succeeded. */
+    private Supplier<AdminResult.Builder> beginLedgerAction(
+            OperatorAction action, long epoch, Predicate<Ledger> isNeeded, Function<Ledger, String> explainFailure) {
+        Ledger ledger = state.getLedgers().find(epoch);
+        if (ledger == null) {
+            return () -> AdminResults.createLedgerNotFound(epoch);
+        }
+        if (isNeeded.test(ledger)) {
+            appendAction(action);
+        }
+        return () -> {
+            String failure = explainFailure.apply(ledger);
+            return AdminResults.create(failure.isEmpty() ? Code.OK : Code.PRECONDITION_FAILED, failure)
+                    .setLedger(AdminResults.createView(ledger));
+        };
+    }
+
+    private Supplier<AdminResult.Builder> beginResolve(OperatorAction action) {
+        Resolution resolution = action.getResolve();
+        StoredPayout before = state.findPayout(resolution.getIdempotencyKey());
+        if (before == null) {
+            return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");
+        }
+        if (!List.of(PayoutState.PAID, PayoutState.DECLINED, PayoutState.CANCELLED)
+                .contains(resolution.getState())) {
+            return () -> AdminResults.create(Code.PRECONDITION_FAILED, "state must be paid, declined or cancelled.");
+        }
+        if (before.getVersion() == resolution.getExpectedVersion() && PayoutRules.isResolvable(before)) {
+            appendAction(action);
+        }
+        return () -> describeResolution(action, state.getPayout(resolution.getIdempotencyKey()));
+    }
+
+    /** Reports success also for a repetition of the action that closed {@code payout}. */
+    private static AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
+        Resolution resolution = action.getResolve();
+        AdminResult.Builder result = AdminResult.newBuilder().setPayout(payout);
+        if (isRepetition(action, payout.getResolvedBy())
+                && payout.getState() == resolution.getState()
+                && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
+            return result;
+        }
+        if (payout.getVersion() != resolution.getExpectedVersion()) {
+            return result.setCode(Code.VERSION_CONFLICT)
+                    .setMessage("expected_version=%d, but the payout has version=%d."
+                            .formatted(resolution.getExpectedVersion(), payout.getVersion()));
+        }
+        return result.setCode(Code.PRECONDITION_FAILED)
+                .setMessage(
+                        "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
+                                .formatted(payout.getState().name().toLowerCase(Locale.ROOT)));
+    }
+
+    private long appendAction(OperatorAction action) {
+        return commitLog.append(LogRecord.newBuilder().setOperatorAction(action));
+    }
+}

@@ -1,0 +1,203 @@
+package dev.payoutdb.server.node.commit;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/**
+ * Where a primary appends records. It groups them into chunks, and tells callers when they are committed and applied.
+ * No callback runs after the primary is deposed.
+ */
+public final class CommitLog implements StateListener {
+    private static final int MAX_CHUNK_RECORDS = 1_000;
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    /** Waits until {@code threshold}, a position or a round, is reached. {@code order} breaks ties. */
+    private record Waiter(long threshold, long order, Runnable callback) {}
+
+    private static final Comparator<Waiter> WAITER_ORDER =
+            Comparator.comparingLong(Waiter::threshold).thenComparingLong(Waiter::order);
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final WitnessQuorum quorum;
+    private final long epoch;
+    private final RecordList.Builder openRecords = RecordList.newBuilder();
+    private final BodyList.Builder openBodies = BodyList.newBuilder();
+    private final PriorityQueue<Waiter> positionWaiters = new PriorityQueue<>(WAITER_ORDER);
+    private final PriorityQueue<Waiter> roundWaiters = new PriorityQueue<>(WAITER_ORDER);
+    private int openBytes;
+    private long endPosition;
+    private long waiterCount;
+    private long lastFlushAtMs = ShardContext.NEVER_MS;
+    private long lastRecordFlushAtMs = ShardContext.NEVER_MS;
+    private long flushedPosition;
+    private long awaitedRound;
+    private boolean recordFlushScheduled;
+    private boolean confirmationScheduled;
+
+    public CommitLog(ShardContext context, Scope scope, WitnessQuorum quorum, long epoch) {
+        this.context = context;
+        this.scope = scope;
+        this.quorum = quorum;
+        this.epoch = epoch;
+        endPosition = context.getLog().getEnd().getPosition();
+        flushedPosition = endPosition;
+    }
+
+    public void start() {
+        context.listen(scope, this);
+        quorum.start(() -> runWaiters(roundWaiters, quorum.getConfirmedRound()));
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the position of the last appended record. */
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns whether so much is waiting that new requests must be refused. */
+    public boolean isOverloaded() {
+        long limit = context.getSetting(Setting.MAX_UNCOMMITTED_RECORDS);
+        return endPosition - context.getState().getApplied().getPosition() >= limit
+                || positionWaiters.size() + roundWaiters.size() >= limit;
+    }
+
+    /** Returns whether clients may add records. On full witnesses, only recovery and the outbox may. */
+    public boolean acceptsWrites() {
+        return !isOverloaded() && !quorum.isFull();
+    }
+
+    /** Appends a record that has no body, and returns its position. */
+    public long append(LogRecord.Builder record) {
+        LogRecord built = record.build();
+        openRecords.addRecords(built);
+        openBytes += built.getSerializedSize();
+        endPosition++;
+        if (openRecords.getRecordsCount() >= MAX_CHUNK_RECORDS || openBytes >= MAX_CHUNK_BYTES) {
+            closeChunk();
+        }
+        scheduleRecordFlush();
+        return endPosition;
+    }
+
+    /** Appends a payout or recovered-body record, and returns its position. */
+    public long append(LogRecord.Builder record, ByteString body) {
+        openBodies.addBodies(body);
+        openBytes += body.size();
+        return append(record);
+    }
+
+    /** Runs {@code callback} once {@code position} is committed and applied, at once if it already is. */
+    public void awaitApplied(long position, Runnable callback) {
+        if (position <= context.getState().getApplied().getPosition()) {
+            callback.run();
+        } else {
+            positionWaiters.add(new Waiter(position, waiterCount++, callback));
+        }
+    }
+
+    /** Runs {@code callback} once the epoch start is applied. */
+    public void awaitEpochStart(Runnable callback) {
+        awaitApplied(quorum.getEpochStartPosition(), callback);
+    }
+
+    /** Runs {@code callback} once everything appended so far is committed and applied. */
+    public void awaitAllApplied(Runnable callback) {
+        awaitApplied(endPosition, callback);
+    }
+
+    /**
+     * Runs {@code callback} once two witnesses have confirmed the epoch in a round that begins after this call, and all
+     * that is committed now is applied. The state then includes every commit, of any epoch, from before this call.
+     */
+    public void confirmEpoch(Runnable callback) {
+        long committedPosition = context.getLog().getCommittedPosition();
+        awaitedRound = quorum.getNextRound();
+        roundWaiters.add(new Waiter(awaitedRound, waiterCount++, () -> awaitApplied(committedPosition, callback)));
+        scheduleConfirmation();
+    }
+
+    @Override
+    public void onApplied() {
+        runWaiters(positionWaiters, context.getState().getApplied().getPosition());
+    }
+
+    private void runWaiters(PriorityQueue<Waiter> waiters, long reached) {
+        while (!scope.isClosed() && !waiters.isEmpty() && waiters.element().threshold() <= reached) {
+            waiters.remove().callback().run();
+        }
+    }
+
+    /** Rounds without records do not count toward the interval, so replays and probes delay no commit. */
+    private void scheduleRecordFlush() {
+        if (!recordFlushScheduled) {
+            recordFlushScheduled = true;
+            scope.schedule(computeFlushDelayMs(lastRecordFlushAtMs), () -> {
+                recordFlushScheduled = false;
+                if (endPosition > flushedPosition) {
+                    flushNow();
+                }
+            });
+        }
+    }
+
+    private void scheduleConfirmation() {
+        if (!confirmationScheduled) {
+            confirmationScheduled = true;
+            scope.schedule(computeFlushDelayMs(lastFlushAtMs), () -> {
+                confirmationScheduled = false;
+                // A scheduled flush of records begins a round too.
+                if (awaitedRound >= quorum.getNextRound() && endPosition == flushedPosition) {
+                    flushNow();
+                }
+            });
+        }
+    }
+
+    private long computeFlushDelayMs(long previousAtMs) {
+        return Math.max(
+                0, previousAtMs + context.getSetting(Setting.GROUP_COMMIT_INTERVAL_MS) - context.getMonotonicMs());
+    }
+
+    /** Begins the commit of all appended records, without waiting for more to join them. */
+    public void flushNow() {
+        lastFlushAtMs = context.getMonotonicMs();
+        if (endPosition > flushedPosition) {
+            flushedPosition = endPosition;
+            lastRecordFlushAtMs = lastFlushAtMs;
+        }
+        closeChunk();
+        quorum.replicate();
+    }
+
+    private void closeChunk() {
+        int recordCount = openRecords.getRecordsCount();
+        if (recordCount == 0) {
+            return;
+        }
+        quorum.appendChunk(LogChunk.newBuilder()
+                .setEpoch(epoch)
+                .setFirstPosition(endPosition - recordCount + 1)
+                .setRecordCount(recordCount)
+                // Stored times use 0 for "not yet".
+                .setTimestampMs(Math.max(1, context.getWallClockMs()))
+                .setEvidence(openRecords.build().toByteString())
+                .setBodies(openBodies.build().toByteString())
+                .build());
+        openRecords.clear();
+        openBodies.clear();
+        openBytes = 0;
+    }
+}

@@ -1,0 +1,188 @@
+package dev.payoutdb.server.node.commit;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PeerHealth;
+import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.proto.WitnessAppendReply.Result;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A primary's pipelined stream of appends to one witness, and what it knows about that witness. */
+public final class WitnessLink {
+    private static final long REACHABLE_TIMEOUT_MS = 1_000;
+    private static final int WINDOW_PAGES = 16;
+
+    private record InFlight(long sequence, int byteCount) {}
+
+    private final ShardContext context;
+    private final String name;
+    private final Deque<InFlight> inFlight = new ArrayDeque<>();
+    private long inFlightBytes;
+    private long nextSequence = 1;
+
+    /** Rejections of appends before this sequence predate the last rewind, and say nothing new. */
+    private long rewindSequence;
+
+    private long sentPosition;
+    private long matchedPosition;
+    private long confirmedRound;
+    private long incarnation;
+    private long readmitPosition;
+    private boolean readmitted;
+    /** Whether the witness lacks this log's base, and so can take none of its chunks. */
+    private boolean behindBase;
+
+    private int usedCapacityPercent;
+    private long lastReplyAtMs;
+    private boolean hasReplied;
+    private boolean fenced;
+
+    WitnessLink(ShardContext context, String name, long sentPosition) {
+        this.context = context;
+        this.name = name;
+        this.sentPosition = sentPosition;
+        lastReplyAtMs = context.getMonotonicMs();
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    public boolean isReachable() {
+        return hasReplied && !isSilent();
+    }
+
+    private boolean isSilent() {
+        return context.getMonotonicMs() - lastReplyAtMs > REACHABLE_TIMEOUT_MS;
+    }
+
+    boolean isFenced() {
+        return fenced;
+    }
+
+    public int getUsedCapacityPercent() {
+        return usedCapacityPercent;
+    }
+
+    boolean isFull() {
+        return usedCapacityPercent >= 100;
+    }
+
+    long getMatchedPosition() {
+        return matchedPosition;
+    }
+
+    long getConfirmedRound() {
+        return confirmedRound;
+    }
+
+    public PeerHealth getHealth() {
+        return PeerHealth.newBuilder()
+                .setName(name)
+                .setReachable(isReachable())
+                .setReadmitted(readmitted && !fenced)
+                .setMatchedPosition(matchedPosition)
+                .setUsedCapacityPercent(usedCapacityPercent)
+                .build();
+    }
+
+    /** Returns whether there are chunks to send, and room for them. */
+    boolean canSendChunks() {
+        return sentPosition < context.getLog().getEnd().getPosition()
+                && !behindBase
+                && !fenced
+                && !isSilent()
+                && inFlightBytes < (long) WINDOW_PAGES * context.getPageBytes();
+    }
+
+    /** Sends one append, with the next chunks if there is room for them. */
+    void send(WitnessAppend.Builder append, boolean withBodies) {
+        ShardLog log = context.getLog();
+        sentPosition = Math.max(sentPosition, log.getBase().getPosition());
+        append.setPrevious(context.getLogPoint(sentPosition));
+        if (!readmitted) {
+            append.setReadmitIncarnation(incarnation).setReadmitPosition(readmitPosition);
+        }
+        if (canSendChunks()) {
+            int byteCount = 0;
+            for (LogChunk chunk : log.read(sentPosition, log.getEnd().getPosition(), context.getPageBytes())) {
+                LogChunk sent = withBodies ? chunk : Protos.stripBodies(chunk);
+                append.addChunks(sent);
+                byteCount += sent.getSerializedSize();
+                sentPosition = Protos.getLastPosition(chunk);
+            }
+            inFlight.add(new InFlight(nextSequence, byteCount));
+            inFlightBytes += byteCount;
+        }
+        transmit(append);
+    }
+
+    /** Restarts the witness's log at this log's base, unless it has that record. */
+    void resetToBase(WitnessAppend.Builder append) {
+        LogPoint base = context.getLog().getBase();
+        rewindTo(base.getPosition());
+        transmit(append.setPrevious(base).setResetToPrevious(true));
+    }
+
+    /** Sends an append with chunks that precede this log's base. */
+    void sendRefill(WitnessAppend.Builder append) {
+        transmit(append);
+        rewindSequence = nextSequence;
+    }
+
+    private void transmit(WitnessAppend.Builder append) {
+        context.send(name, context.createMessage().setRequestId(nextSequence++).setWitnessAppend(append));
+    }
+
+    /** Takes in a reply, and returns whether it shows anew that the witness is behind this log's base. */
+    boolean receive(long sequence, WitnessAppendReply reply) {
+        hasReplied = true;
+        lastReplyAtMs = context.getMonotonicMs();
+        usedCapacityPercent = reply.getUsedCapacityPercent();
+        while (!inFlight.isEmpty() && inFlight.getFirst().sequence() <= sequence) {
+            inFlightBytes -= inFlight.removeFirst().byteCount();
+        }
+        if (reply.getResult() == Result.FENCED) {
+            fenced = true;
+            return false;
+        }
+        if (reply.getIncarnation() != incarnation) {
+            // Its earlier incarnations may have acknowledged anything up to the present log end.
+            incarnation = reply.getIncarnation();
+            readmitPosition = context.getLog().getEnd().getPosition();
+            matchedPosition = 0;
+        }
+        readmitted = reply.getReadmitted();
+        confirmedRound = Math.max(confirmedRound, reply.getRound());
+        if (reply.getResult() == Result.ACCEPTED) {
+            matchedPosition = Math.max(matchedPosition, reply.getMatchedPosition());
+            behindBase &= reply.getMatchedPosition() < sentPosition;
+        } else if (sequence >= rewindSequence) {
+            rewindTo(LogSummaries.findCommonPosition(context.getLog().getSummary(), reply.getLog()));
+            return behindBase;
+        }
+        return false;
+    }
+
+    /** Sends the chunks after {@code position} again, if they were sent. */
+    void resendAfter(long position) {
+        sentPosition = Math.min(sentPosition, position);
+    }
+
+    /** Continues after {@code commonPosition}, or waits at this log's base if the witness shares no retained record. */
+    private void rewindTo(long commonPosition) {
+        behindBase = commonPosition == LogSummaries.NO_COMMON_POSITION;
+        sentPosition = behindBase ? context.getLog().getBase().getPosition() : commonPosition;
+        rewindSequence = nextSequence;
+    }
+}

@@ -1,0 +1,282 @@
+package dev.payoutdb.server.node.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The commit rule and the heartbeat of one epoch. A chunk is committed when the primary has fsynced it, two witnesses
+ * have fsynced the evidence up to it, and one witness has fsynced its bodies. Nothing counts as committed before the
+ * epoch start does.
+ */
+public final class WitnessQuorum {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessQuorum.class);
+
+    private static final long BODY_RESEND_INTERVAL_MS = 250;
+    private static final long BODY_FALLBACK_DURATION_MS = 1_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final Leadership leadership;
+    private final WitnessRetention retention;
+    private final List<WitnessLink> links = new ArrayList<>();
+    private final Map<WitnessLink, WitnessRefill> refills = new HashMap<>();
+    private final @Nullable WitnessLink bodyLink;
+    private final long epochStartPosition;
+
+    /** The first positions of the uncommitted chunks whose bodies no witness has acknowledged. */
+    private final TreeSet<Long> chunksAwaitingBodies = new TreeSet<>();
+
+    private Runnable onRoundConfirmed = () -> {};
+    private long durablePosition;
+    private long round;
+    private long bodyFallbackUntilMs = ShardContext.NEVER_MS;
+    private long lastBodyResendAtMs = ShardContext.NEVER_MS;
+    private long bodyLinkCurrentAtMs = ShardContext.NEVER_MS;
+    private boolean bodyCheckScheduled;
+    private long committedAtLastHeartbeat;
+    private long heartbeatRound;
+    private boolean heartbeatSynced;
+    private long completedHeartbeat;
+    private long lastHeartbeatAtMs;
+
+    public WitnessQuorum(ShardContext context, Scope scope, Leadership leadership, WitnessRetention retention) {
+        this.context = context;
+        this.scope = scope;
+        this.leadership = leadership;
+        this.retention = retention;
+        LogSummary ownLog = context.getLog().getSummary();
+        epochStartPosition = ownLog.getEndPosition();
+        lastHeartbeatAtMs = context.getMonotonicMs();
+        for (String witness : context.getWitnesses(leadership.shardRecord().getWitnessGroup())) {
+            LogSummary sealedLog = leadership.sealedLogs().get(witness);
+            long commonPosition = sealedLog == null
+                    ? LogSummaries.NO_COMMON_POSITION
+                    : LogSummaries.findCommonPosition(ownLog, sealedLog);
+            links.add(new WitnessLink(
+                    context,
+                    witness,
+                    commonPosition == LogSummaries.NO_COMMON_POSITION ? epochStartPosition - 1 : commonPosition));
+        }
+        for (WitnessLink link : links) {
+            refills.put(
+                    link,
+                    new WitnessRefill(
+                            context, scope, leadership.shardRecord(), retention, link, () -> createAppend(link)));
+        }
+        bodyLink = links.stream()
+                .filter(link -> context.isInOwnSite(link.getName()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    void start(Runnable onRoundConfirmed) {
+        this.onRoundConfirmed = onRoundConfirmed;
+        scope.repeat(context.getSetting(Setting.HEARTBEAT_INTERVAL_MS), this::sendHeartbeat);
+    }
+
+    public List<WitnessLink> getLinks() {
+        return Collections.unmodifiableList(links);
+    }
+
+    public long getEpochStartPosition() {
+        return epochStartPosition;
+    }
+
+    public long getCompletedHeartbeat() {
+        return completedHeartbeat;
+    }
+
+    /** Returns the time since a heartbeat last completed. */
+    public long getSilenceMs() {
+        return context.getMonotonicMs() - lastHeartbeatAtMs;
+    }
+
+    public long countFencedWitnesses() {
+        return links.stream().filter(WitnessLink::isFenced).count();
+    }
+
+    /** Returns whether a commit needs a witness that is full. */
+    boolean isFull() {
+        return links.stream().anyMatch(WitnessLink::isFull)
+                && links.stream()
+                                .filter(link -> link.isReachable() && !link.isFenced() && !link.isFull())
+                                .count()
+                        < 2;
+    }
+
+    /** Returns the round that the next {@link #replicate} begins. */
+    long getNextRound() {
+        return round + 1;
+    }
+
+    /** Returns the last round in which two witnesses confirmed this epoch. */
+    long getConfirmedRound() {
+        return getQuorumValue(WitnessLink::getConfirmedRound);
+    }
+
+    void appendChunk(LogChunk chunk) {
+        context.getLog().append(chunk);
+        if (!chunk.getBodies().isEmpty()) {
+            chunksAwaitingBodies.add(chunk.getFirstPosition());
+        }
+    }
+
+    /** Begins a round: fsyncs the log, and sends it to the witnesses at the same time. */
+    void replicate() {
+        round++;
+        links.forEach(this::sendAppend);
+        links.forEach(this::sendBacklog);
+        long endPosition = context.getLog().getEnd().getPosition();
+        if (endPosition > durablePosition) {
+            context.logStore().sync(scope.guard(() -> {
+                durablePosition = endPosition;
+                advanceCommit();
+            }));
+        }
+    }
+
+    private void sendBacklog(WitnessLink link) {
+        while (link.canSendChunks()) {
+            sendAppend(link);
+        }
+    }
+
+    private void sendAppend(WitnessLink link) {
+        boolean withBodies =
+                bodyLink == null || link.equals(bodyLink) || context.getMonotonicMs() < bodyFallbackUntilMs;
+        link.send(createAppend(link), withBodies);
+    }
+
+    private WitnessAppend.Builder createAppend(WitnessLink link) {
+        return WitnessAppend.newBuilder()
+                .setGrant(leadership.shardRecord().getGrant())
+                .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
+                .setRound(round)
+                .setMayOverfill(isFull())
+                .setCompletedHeartbeat(completedHeartbeat)
+                .setTrimPosition(retention.getTrimPosition(link));
+    }
+
+    public void receive(String witness, Envelope envelope) {
+        WitnessAppendReply reply = envelope.getWitnessAppendReply();
+        for (WitnessLink link : links) {
+            if (link.getName().equals(witness) && reply.getEpoch() == leadership.getEpoch()) {
+                if (link.receive(envelope.getRequestId(), reply)) {
+                    requireNonNull(refills.get(link)).advance(reply.getLog());
+                }
+                if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {
+                    chunksAwaitingBodies
+                            .subSet(reply.getBodiesAfterPosition(), false, reply.getMatchedPosition(), true)
+                            .clear();
+                }
+                if (reply.getResult() != WitnessAppendReply.Result.FULL) {
+                    sendBacklog(link);
+                }
+                completeHeartbeat();
+                advanceCommit();
+                onRoundConfirmed.run();
+            }
+        }
+    }
+
+    private void advanceCommit() {
+        long evidencePosition = Math.min(durablePosition, getQuorumValue(WitnessLink::getMatchedPosition));
+        long bodyPosition = chunksAwaitingBodies.isEmpty() ? Long.MAX_VALUE : chunksAwaitingBodies.first() - 1;
+        if (bodyPosition < evidencePosition) {
+            scheduleBodyCheck(bodyPosition + 1);
+        }
+        long position = Math.min(evidencePosition, bodyPosition);
+        if (position >= epochStartPosition && position > context.getLog().getCommittedPosition()) {
+            context.stateMachine().commitThrough(position);
+        }
+    }
+
+    /** Sends the bodies to all witnesses if the chunk at {@code firstPosition} is still without them soon. */
+    private void scheduleBodyCheck(long firstPosition) {
+        if (bodyCheckScheduled) {
+            return;
+        }
+        bodyCheckScheduled = true;
+        scope.schedule(
+                Math.max(
+                        context.getSetting(Setting.BODY_TIMEOUT_MS),
+                        lastBodyResendAtMs + BODY_RESEND_INTERVAL_MS - context.getMonotonicMs()),
+                () -> {
+                    bodyCheckScheduled = false;
+                    if (chunksAwaitingBodies.contains(firstPosition)) {
+                        lastBodyResendAtMs = context.getMonotonicMs();
+                        bodyFallbackUntilMs = lastBodyResendAtMs + BODY_FALLBACK_DURATION_MS;
+                        links.forEach(link -> link.resendAfter(firstPosition - 1));
+                        links.forEach(this::sendBacklog);
+                    }
+                    advanceCommit();
+                });
+    }
+
+    /** A heartbeat passes through the whole commit path, so a stuck disk or a one-way partition counts as silence. */
+    private void sendHeartbeat() {
+        long nowMs = context.getMonotonicMs();
+        if (bodyLink == null || bodyLink.getMatchedPosition() >= committedAtLastHeartbeat) {
+            bodyLinkCurrentAtMs = nowMs;
+        } else if (nowMs - bodyLinkCurrentAtMs >= context.getSetting(Setting.BODY_TIMEOUT_MS)) {
+            bodyFallbackUntilMs = nowMs + BODY_FALLBACK_DURATION_MS;
+        }
+        committedAtLastHeartbeat = context.getLog().getCommittedPosition();
+        if (heartbeatRound == 0) {
+            heartbeatRound = getNextRound();
+            heartbeatSynced = false;
+            context.getLog().markCommitted(committedAtLastHeartbeat);
+            context.logStore().sync(scope.guard(() -> {
+                heartbeatSynced = true;
+                completeHeartbeat();
+            }));
+        }
+        replicate();
+    }
+
+    private void completeHeartbeat() {
+        if (heartbeatRound == 0 || !heartbeatSynced || getConfirmedRound() < heartbeatRound) {
+            return;
+        }
+        boolean isLate = getSilenceMs() > 3 * context.getSetting(Setting.HEARTBEAT_INTERVAL_MS);
+        if (getSilenceMs() > context.getSetting(Setting.FAILURE_TIMEOUT_MS) / 2) {
+            LOG.warn(
+                    "A heartbeat took silence_ms={}, with uncommitted_records={}. Look for a slow disk, network or CPU.",
+                    getSilenceMs(),
+                    context.getLog().getEnd().getPosition() - context.getLog().getCommittedPosition());
+        }
+        heartbeatRound = 0;
+        completedHeartbeat++;
+        lastHeartbeatAtMs = context.getMonotonicMs();
+        if (isLate) {
+            // After a pause the witnesses are close to reporting silence, so the news cannot wait for the next round.
+            replicate();
+        }
+    }
+
+    /** Returns the highest value that two of the three witnesses have reached. */
+    private long getQuorumValue(ToLongFunction<WitnessLink> property) {
+        long first = property.applyAsLong(links.get(0));
+        long second = property.applyAsLong(links.get(1));
+        return Math.clamp(property.applyAsLong(links.get(2)), Math.min(first, second), Math.max(first, second));
+    }
+}

@@ -1,0 +1,10 @@
+package dev.payoutdb.server.node.commit;
+
+/** Tells the commit path what each witness may discard. */
+public interface WitnessRetention {
+    /** Returns the position that a node in each region has fsynced, as far as this primary knows. */
+    long getReplicatedPosition();
+
+    /** Returns the position up to which {@code witness} may trim. */
+    long getTrimPosition(WitnessLink witness);
+}

@@ -1,0 +1,267 @@
+package dev.payoutdb.server.node.failover;
+
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.LogSummaryQuery;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.core.proto.Seal;
+import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.proto.TakeEpoch;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.node.commit.Leadership;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one recovery path, for a failover, a restart, a switchover and a new cluster: take the next epoch, seal the
+ * witnesses, select the evidence, copy the gap, and append the epoch start.
+ */
+public final class Candidacy {
+    private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
+    private static final long RESEND_INTERVAL_MS = 200;
+
+    /** The candidacy fails after this long without progress. */
+    private static final long STALL_TIMEOUT_MS = 4_000;
+
+    /** How long a forced failover waits for logs. */
+    private static final long FORCED_SURVEY_MS = 1_500;
+
+    /**
+     * What the failure detector knew.
+     *
+     * @param shardRecord the record to store at the coordinator
+     * @param oldWitnessGroup the group to seal, which only a forced failover changes
+     * @param oldForcedEpoch the newest forced epoch before this candidacy
+     * @param epochStart the epoch start, so far without its replay position
+     * @param prefetchedChunks evidence that was read before the seal
+     */
+    public record Inputs(
+            ShardRecord shardRecord,
+            String oldWitnessGroup,
+            long oldForcedEpoch,
+            EpochStart epochStart,
+            List<LogChunk> prefetchedChunks) {}
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final Inputs inputs;
+    private final EpochGrant grant;
+    private final EpochStart.Builder epochStart;
+    private final Consumer<Leadership> onPromoted;
+    private final Runnable onFailed;
+
+    /** In order of arrival, and so nearest first. */
+    private final Map<String, WitnessStatus> sealed = new LinkedHashMap<>();
+
+    private final Map<String, LogSummary> nodeLogs = new LinkedHashMap<>();
+    private boolean epochTaken;
+    private boolean evidenceSelected;
+    private long sealedAtMs;
+    private long progress;
+    private long lastProgressAtMs;
+
+    public Candidacy(
+            ShardContext context, Scope scope, Inputs inputs, Consumer<Leadership> onPromoted, Runnable onFailed) {
+        this.context = context;
+        this.scope = scope;
+        this.inputs = inputs;
+        this.onPromoted = onPromoted;
+        this.onFailed = onFailed;
+        grant = inputs.shardRecord().getGrant();
+        epochStart = inputs.epochStart().toBuilder();
+    }
+
+    public void start() {
+        LOG.info("Standing for epoch={}, cause={}", grant.getEpoch(), epochStart.getCause());
+        recordProgress();
+        scope.repeat(RESEND_INTERVAL_MS, this::resendRequests);
+    }
+
+    private boolean isForced() {
+        return epochStart.getCause() == PromotionCause.FORCED_FAILOVER;
+    }
+
+    private void recordProgress() {
+        progress++;
+        lastProgressAtMs = context.getMonotonicMs();
+    }
+
+    private void resendRequests() {
+        if (context.getMonotonicMs() - lastProgressAtMs > STALL_TIMEOUT_MS) {
+            failCandidacy("no progress for " + STALL_TIMEOUT_MS + " ms");
+        } else if (epochTaken) {
+            sendSeals();
+        } else {
+            takeEpoch();
+        }
+    }
+
+    private void takeEpoch() {
+        CoordinatorRequest request = CoordinatorRequest.newBuilder()
+                .setTakeEpoch(TakeEpoch.newBuilder().setRecord(inputs.shardRecord()))
+                .build();
+        for (String coordinator : context.getProcessNames(ProcessKind.COORDINATOR)) {
+            scope.request(
+                    coordinator,
+                    context.createMessage().setCoordinatorRequest(request),
+                    STALL_TIMEOUT_MS,
+                    reply -> receiveGrant(reply.getCoordinatorReply()
+                            .getShardsOrDefault(context.shard(), ShardRecord.getDefaultInstance())
+                            .getGrant()),
+                    () -> {});
+        }
+    }
+
+    private void receiveGrant(EpochGrant stored) {
+        if (epochTaken) {
+            return;
+        }
+        if (!stored.equals(grant)) {
+            failCandidacy("node=%s has taken epoch=%d".formatted(stored.getNode(), stored.getEpoch()));
+            return;
+        }
+        epochTaken = true;
+        epochStart.getTimelineBuilder().setEpochTakenAtMs(context.getWallClockMs());
+        recordProgress();
+        sendSeals();
+        if (isForced()) {
+            scope.schedule(FORCED_SURVEY_MS, this::selectReachableLog);
+        }
+    }
+
+    /** Seals the witnesses. Repeated, this is also the heartbeat that keeps other nodes from standing. */
+    private void sendSeals() {
+        Seal seal = Seal.newBuilder().setGrant(grant).setProgress(progress).build();
+        for (String witness : context.getWitnesses(inputs.oldWitnessGroup())) {
+            scope.request(
+                    witness,
+                    context.createMessage().setSeal(seal),
+                    STALL_TIMEOUT_MS,
+                    reply -> receiveSealed(witness, reply.getWitnessStatus()),
+                    () -> {});
+        }
+        if (isForced() && !evidenceSelected) {
+            for (String node : context.getPeerNodes()) {
+                scope.request(
+                        node,
+                        context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance()),
+                        FORCED_SURVEY_MS,
+                        reply -> nodeLogs.put(node, reply.getLogSummary()),
+                        () -> {});
+            }
+        }
+    }
+
+    private void receiveSealed(String witness, WitnessStatus status) {
+        if (!status.getPromise().equals(grant)) {
+            if (status.getPromise().getEpoch() > grant.getEpoch()) {
+                failCandidacy("witness=%s has promised epoch=%d"
+                        .formatted(witness, status.getPromise().getEpoch()));
+            }
+            return;
+        }
+        sealed.put(witness, status);
+        long forcedEpoch = inputs.oldForcedEpoch();
+        if (status.getForcedEpoch() > forcedEpoch) {
+            failCandidacy("witness=%s knows forced_epoch=%d".formatted(witness, status.getForcedEpoch()));
+        } else if (!evidenceSelected && !isForced() && SealQuorum.isSufficient(sealed.values(), forcedEpoch)) {
+            LogSummary selected = SealQuorum.selectEvidence(sealed.values(), forcedEpoch);
+            // The third witness may have trimmed less than the first two.
+            if (sealed.size() == SealQuorum.WITNESS_COUNT || LogSummaries.contains(selected, context.getCommitted())) {
+                copyGap(selected, getWitnessSources());
+            }
+        }
+    }
+
+    private List<GapCopy.Source> getWitnessSources() {
+        return sealed.entrySet().stream()
+                .filter(entry -> SealQuorum.isCurrent(entry.getValue(), inputs.oldForcedEpoch()))
+                .map(entry -> new GapCopy.Source(
+                        entry.getKey(),
+                        entry.getValue().getLog(),
+                        entry.getValue().getIncarnation()))
+                .toList();
+    }
+
+    /** Without a seal quorum, takes the most advanced reachable log that continues this node's committed log. */
+    private void selectReachableLog() {
+        List<GapCopy.Source> sources = new ArrayList<>(getWitnessSources());
+        nodeLogs.forEach((node, log) -> sources.add(new GapCopy.Source(node, log, 0)));
+        LogSummary ownLog = context.getLog().getSummary();
+        LogSummary selected = sources.stream()
+                .map(GapCopy.Source::log)
+                .filter(log -> LogSummaries.contains(log, context.getCommitted())
+                        && LogSummaries.BY_END.compare(log, ownLog) > 0)
+                .max(LogSummaries.BY_END)
+                .orElse(ownLog);
+        copyGap(selected, sources);
+    }
+
+    private void copyGap(LogSummary selected, List<GapCopy.Source> sources) {
+        evidenceSelected = true;
+        sealedAtMs = context.getMonotonicMs();
+        epochStart.getTimelineBuilder().setSealedAtMs(context.getWallClockMs());
+        recordProgress();
+        if (!LogSummaries.contains(selected, context.getCommitted())) {
+            failCandidacy("the selected evidence does not contain committed position="
+                    + context.getCommitted().getPosition());
+            return;
+        }
+        if (LogSummaries.getEpochAt(selected, selected.getEndPosition()) >= grant.getEpoch()) {
+            failCandidacy("the selected evidence already has this epoch");
+            return;
+        }
+        GapCopy copy = new GapCopy(context, scope, grant, selected, sources, this::recordProgress);
+        epochStart.setReplayPosition(copy.cutToReplayPoint());
+        inputs.prefetchedChunks().forEach(copy::appendIfSelected);
+        copy.start(this::appendEpochStart, this::failCandidacy);
+    }
+
+    private void appendEpochStart() {
+        ShardLog log = context.getLog();
+        epochStart.getTimelineBuilder().setGapCopiedAtMs(context.getWallClockMs());
+        LOG.info(
+                "Starting epoch={} with the gap ({}, {}]",
+                grant.getEpoch(),
+                epochStart.getReplayPosition(),
+                log.getEnd().getPosition());
+        LogChunk chunk = LogChunk.newBuilder()
+                .setEpoch(grant.getEpoch())
+                .setFirstPosition(log.getEnd().getPosition() + 1)
+                .setRecordCount(1)
+                .setTimestampMs(context.getWallClockMs())
+                .setEvidence(RecordList.newBuilder()
+                        .addRecords(LogRecord.newBuilder().setEpochStart(epochStart))
+                        .build()
+                        .toByteString())
+                .build();
+        log.append(chunk);
+        context.stateMachine().speculate(chunk);
+        Map<String, LogSummary> sealedLogs = new TreeMap<>();
+        sealed.forEach((witness, status) -> sealedLogs.put(witness, status.getLog()));
+        scope.close();
+        onPromoted.accept(new Leadership(inputs.shardRecord(), epochStart.build(), sealedLogs, sealedAtMs));
+    }
+
+    private void failCandidacy(String reason) {
+        LOG.warn("The candidacy for epoch={} failed: {}", grant.getEpoch(), reason);
+        scope.close();
+        onFailed.run();
+    }
+}

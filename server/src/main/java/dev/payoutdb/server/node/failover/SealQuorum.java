@@ -1,0 +1,53 @@
+package dev.payoutdb.server.node.failover;
+
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.server.protocol.LogSummaries;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Decides whether the answers of some witnesses are sure to include every committed record. */
+final class SealQuorum {
+    static final int WITNESS_COUNT = 3;
+
+    private SealQuorum() {}
+
+    /**
+     * Returns whether {@code statuses} suffice: two readmitted witnesses, or all three, of which at most one has been
+     * empty since it was last readmitted. A witness whose log predates {@code forcedEpoch} counts as empty.
+     */
+    static boolean isSufficient(Collection<WitnessStatus> statuses, long forcedEpoch) {
+        List<WitnessStatus> current = statuses.stream()
+                .filter(status -> isCurrent(status, forcedEpoch))
+                .toList();
+        return current.stream().filter(WitnessStatus::getReadmitted).count() >= 2
+                || (statuses.size() == WITNESS_COUNT
+                        && current.stream()
+                                        .filter(status -> !status.getEmptySinceReadmission())
+                                        .count()
+                                >= 2);
+    }
+
+    /** Returns whether the witness's log belongs to the history that the last forced failover chose. */
+    static boolean isCurrent(WitnessStatus status, long forcedEpoch) {
+        return status.getForcedEpoch() >= forcedEpoch;
+    }
+
+    /**
+     * Returns the evidence with the highest (epoch, position) among {@code statuses}, which must be sufficient. It reaches as far back as any of their logs, because witnesses trim at different positions.
+     */
+    static LogSummary selectEvidence(Collection<WitnessStatus> statuses, long forcedEpoch) {
+        List<LogSummary> logs = statuses.stream()
+                .filter(status -> isCurrent(status, forcedEpoch))
+                .map(WitnessStatus::getLog)
+                .sorted(Comparator.comparingLong(log -> -log.getBase().getPosition()))
+                .toList();
+        LogSummary selected = Collections.max(logs, LogSummaries.BY_END);
+        for (LogSummary log : logs) {
+            selected = LogSummaries.extendBackward(selected, log);
+        }
+        return selected;
+    }
+}

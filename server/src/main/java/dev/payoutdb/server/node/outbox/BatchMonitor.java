@@ -1,0 +1,178 @@
+package dev.payoutdb.server.node.outbox;
+
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.BatchQuery;
+import dev.payoutdb.core.proto.BatchReport;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Commits the outcome of every open batch, from its gateway's report. It asks about late batches, and at a promotion
+ * about all that older epochs left open, which is what fences the gateways. It never guesses: silence makes a batch
+ * overdue, and only an attestation returns its payouts to the outbox.
+ */
+public final class BatchMonitor {
+    private static final long QUERY_INTERVAL_MS = 200;
+    private static final long OVERDUE_QUERY_INTERVAL_MS = 1_000;
+
+    /** How long after the send deadline a batch without an outcome becomes uncertain. */
+    private static final long OVERDUE_DELAY_MS = 2_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final ShardState state;
+    private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
+    private final Set<Long> closingPositions = new HashSet<>();
+    private final Set<Long> overduePositions = new HashSet<>();
+
+    /** The batches of older epochs about which no gateway has answered. */
+    private final Set<Long> unfencedPositions = new TreeSet<>();
+
+    private Runnable onFenced = () -> {};
+    private long inheritedThroughPosition;
+    private long lastOverdueQueryAtMs = ShardContext.NEVER_MS;
+
+    public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        state = context.getState();
+    }
+
+    /** Runs {@code onFenced} once no batch of an older epoch can begin to be written. */
+    public void start(long sealedAtMs, Runnable onFenced) {
+        this.onFenced = onFenced;
+        inheritedThroughPosition = state.getApplied().getPosition();
+        unfencedPositions.addAll(state.getOpenBatches().keySet());
+        state.getOpenBatches().forEach((position, batch) -> {
+            // The pull was sent before the seal, so its gateway abandons it at most its send deadline after the seal.
+            long remainingMs = sealedAtMs + getSendDeadlineMs(batch) - context.getMonotonicMs();
+            scope.schedule(Math.max(QUERY_INTERVAL_MS, remainingMs), () -> {
+                if (unfencedPositions.remove(position)) {
+                    markOverdue(position);
+                    reportIfFenced();
+                }
+            });
+        });
+        scope.repeat(QUERY_INTERVAL_MS, this::queryLateBatches);
+        reportIfFenced();
+    }
+
+    /**
+     * Returns the deadline that the gateway obeys for {@code batch}, whatever this node's setting is. That of an overdue
+     * batch has passed, and must not delay every promotion while its gateway is gone.
+     */
+    private long getSendDeadlineMs(StoredBatch batch) {
+        long recordedMs = batch.getBatch().getSendDeadlineMs();
+        return recordedMs == 0 || batch.getOverdue() ? context.getSetting(Setting.SEND_DEADLINE_MS) : recordedMs;
+    }
+
+    private void reportIfFenced() {
+        if (unfencedPositions.isEmpty()) {
+            Runnable callback = onFenced;
+            onFenced = () -> {};
+            callback.run();
+        }
+    }
+
+    private void queryLateBatches() {
+        long nowMs = context.getMonotonicMs();
+        boolean queriesOverdue = nowMs - lastOverdueQueryAtMs >= OVERDUE_QUERY_INTERVAL_MS;
+        lastOverdueQueryAtMs = queriesOverdue ? nowMs : lastOverdueQueryAtMs;
+        firstSeenAtMs.keySet().retainAll(state.getOpenBatches().keySet());
+        overduePositions.retainAll(state.getOpenBatches().keySet());
+        Map<String, BatchQuery.Builder> queries = new TreeMap<>();
+        state.getOpenBatches().forEach((position, batch) -> {
+            long ageMs = nowMs - firstSeenAtMs.computeIfAbsent(position, _ -> nowMs);
+            long deadlineMs = getSendDeadlineMs(batch);
+            boolean isLate = position <= inheritedThroughPosition || ageMs >= deadlineMs;
+            if (isLate && !closingPositions.contains(position) && (queriesOverdue || !batch.getOverdue())) {
+                queries.computeIfAbsent(
+                                batch.getBatch().getGateway(),
+                                _ -> BatchQuery.newBuilder().setEpoch(commitLog.getEpoch()))
+                        .addPulls(batch.getBatch().getPull());
+            }
+            if (ageMs >= deadlineMs + OVERDUE_DELAY_MS) {
+                markOverdue(position);
+            }
+        });
+        queries.forEach((gateway, query) ->
+                context.send(gateway, context.createMessage().setBatchQuery(query)));
+    }
+
+    private void markOverdue(long position) {
+        StoredBatch batch = state.getOpenBatches().get(position);
+        if (batch != null
+                && !batch.getOverdue()
+                && !closingPositions.contains(position)
+                && overduePositions.add(position)) {
+            commitLog.append(LogRecord.newBuilder()
+                    .setOutcome(
+                            BatchOutcome.newBuilder().setBatchPosition(position).setDisposition(Disposition.OVERDUE)));
+        }
+    }
+
+    public void receiveReport(String gateway, BatchReport report) {
+        for (PullStatus status : report.getStatusesList()) {
+            state.getOpenBatches().forEach((position, stored) -> {
+                OutboxBatch batch = stored.getBatch();
+                if (batch.getPull().equals(status.getPull())
+                        && batch.getGateway().equals(gateway)) {
+                    receiveStatus(position, batch, status);
+                }
+            });
+        }
+        reportIfFenced();
+    }
+
+    private void receiveStatus(long position, OutboxBatch batch, PullStatus status) {
+        boolean wasUnfenced = unfencedPositions.remove(position);
+        if (status.getState() == PullStatus.State.WRITING) {
+            if (wasUnfenced) {
+                markOverdue(position);
+            }
+        } else if (closingPositions.add(position)) {
+            BatchOutcome.Builder outcome = BatchOutcome.newBuilder()
+                    .setBatchPosition(position)
+                    .setDisposition(
+                            status.getState() == PullStatus.State.ABANDONED
+                                    ? Disposition.ABANDONED
+                                    : Disposition.CLOSED);
+            Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
+            for (Receipt receipt : status.getReceiptsList()) {
+                // A receipt that does not match leaves its payout uncertain. The lookup then records the contradiction.
+                if (members.remove(receipt.getIdempotencyKey())
+                        && receipt.getRequestHash()
+                                .equals(state.getPayoutView(receipt.getIdempotencyKey())
+                                        .getEvidence()
+                                        .getRequestHash())) {
+                    outcome.addReceipts(toEvidence(receipt));
+                }
+            }
+            commitLog.awaitApplied(
+                    commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
+                    () -> closingPositions.remove(position));
+        }
+    }
+
+    /** Returns the part of {@code receipt} that goes into the log. */
+    public static Receipt toEvidence(Receipt receipt) {
+        return receipt.toBuilder().clearRequestHash().clearBody().build();
+    }
+}

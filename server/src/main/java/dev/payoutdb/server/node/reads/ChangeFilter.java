@@ -1,0 +1,152 @@
+package dev.payoutdb.server.node.reads;
+
+import com.google.common.primitives.ImmutableIntArray;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.ChangePage;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.server.node.state.StateView;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a follower which of its rows are current although its log is behind.
+ *
+ * <p>Invariant: the filter holds the hash of every row that changed between the applied position and {@code
+ * coveredPosition}, both in {@code epoch}. Any other row has the value and the version that it has at {@code
+ * coveredPosition}, so it satisfies every token up to there, and every proof for a commit position up to there. A page
+ * is accepted only if it begins inside what is known, so a lost or reordered page leaves no gap. Nothing is carried
+ * across an epoch start, which changes rows that the old primary never reported.
+ */
+final class ChangeFilter {
+    /** About 30 MiB. A full filter stops advancing until the log catches up. */
+    static final int MAX_HASH_COUNT = 1_000_000;
+
+    private static final long LIVE_WITHIN_MS = 2_500;
+
+    /** Hashes to examine once {@code endPosition} is applied. Each hash of the filter is in exactly one page. */
+    private record Page(long endPosition, ImmutableIntArray hashes) {}
+
+    private final StateView state;
+    private final ProvenTime coveredTime = new ProvenTime();
+    /** For each hash, a position at or after its last change. An absent hash has 0. */
+    private final Int2LongOpenHashMap positionsByHash = new Int2LongOpenHashMap();
+
+    private final ArrayDeque<Page> pages = new ArrayDeque<>();
+    private long epoch;
+    private long coveredPosition;
+
+    ChangeFilter(StateView state) {
+        this.state = state;
+    }
+
+    /** Returns the record after which the filter needs the changes, or null if it can use none. */
+    @Nullable
+    LogPoint findResumePoint() {
+        discardApplied();
+        return state.isReadable() && positionsByHash.size() < MAX_HASH_COUNT
+                ? Protos.createPoint(epoch, getKnownPosition())
+                : null;
+    }
+
+    private long getKnownPosition() {
+        return Math.max(coveredPosition, state.getApplied().getPosition());
+    }
+
+    /** Adds the page of a reply to the probe of {@code probeNanos}. Returns whether a further page is needed. */
+    boolean addPage(ChangePage page, LogPoint committed, long probeNanos) {
+        discardApplied();
+        if (committed.getEpoch() != epoch || page.getAfterPosition() > getKnownPosition()) {
+            return false;
+        }
+        long endPosition = page.getEndPosition();
+        boolean isNew = endPosition > getKnownPosition();
+        if (isNew) {
+            // The replies to pipelined probes overlap, so most hashes are already present.
+            ImmutableIntArray.Builder addedHashes = ImmutableIntArray.builder();
+            for (int index = 0; index < page.getHashesCount(); index++) {
+                if (positionsByHash.put(page.getHashes(index), endPosition) == 0) {
+                    addedHashes.add(page.getHashes(index));
+                }
+            }
+            appendPage(endPosition, addedHashes.build());
+        }
+        coveredPosition = Math.max(coveredPosition, endPosition);
+        if (coveredPosition < committed.getPosition()) {
+            return isNew;
+        }
+        coveredTime.advance(probeNanos);
+        return false;
+    }
+
+    private void appendPage(long endPosition, ImmutableIntArray hashes) {
+        if (!hashes.isEmpty()) {
+            pages.addLast(new Page(endPosition, hashes.trimmed()));
+        }
+    }
+
+    /** Forgets the changes that the state has applied. */
+    void discardApplied() {
+        LogPoint applied = state.getApplied();
+        if (applied.getEpoch() != epoch) {
+            clear();
+            epoch = applied.getEpoch();
+        }
+        while (!pages.isEmpty() && pages.getFirst().endPosition() <= applied.getPosition()) {
+            ImmutableIntArray.Builder changedAgain = ImmutableIntArray.builder();
+            pages.removeFirst().hashes().forEach(hash -> {
+                if (isApplied(hash)) {
+                    positionsByHash.remove(hash);
+                } else {
+                    changedAgain.add(hash);
+                }
+            });
+            appendPage(coveredPosition, changedAgain.build());
+        }
+    }
+
+    private boolean isApplied(int hash) {
+        return positionsByHash.get(hash) <= state.getApplied().getPosition();
+    }
+
+    void clear() {
+        coveredTime.clear();
+        positionsByHash.clear();
+        positionsByHash.trim();
+        pages.clear();
+        epoch = 0;
+        coveredPosition = 0;
+    }
+
+    /** Returns whether the rows that {@code query} reads are the same at the covered position as in the state. */
+    boolean isUnchanged(ReadQuery query) {
+        if (!coveredTime.isKnown() || state.getApplied().getEpoch() != epoch) {
+            return false;
+        }
+        return switch (query.getKind()) {
+            case CLAIM, PAYOUT -> isApplied(ChangeHashes.hashKey(query.getIdempotencyKey()));
+            case ACCOUNT, ACCOUNT_PAYOUTS -> isApplied(ChangeHashes.hashAccount(query.getAccountId()));
+            case TOKEN_ONLY, UNRECOGNIZED -> false;
+        };
+    }
+
+    boolean covers(LogPoint point) {
+        return point.getEpoch() == epoch && point.getPosition() <= coveredPosition;
+    }
+
+    long getCoveredPosition() {
+        return coveredPosition;
+    }
+
+    /** Returns the time before which every commit is at or below the covered position. */
+    ProvenTime getCoveredTime() {
+        return coveredTime;
+    }
+
+    /** Returns whether the filter has lately kept up with the primary, so that a probe is likely to advance it. */
+    boolean isLive(long nowNanos) {
+        return coveredTime.covers(nowNanos - TimeUnit.MILLISECONDS.toNanos(LIVE_WITHIN_MS));
+    }
+}

@@ -1,0 +1,217 @@
+package dev.payoutdb.server.node.reads;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.StateView;
+import dev.payoutdb.server.node.state.TokenCheck;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the node's present state may answer a query, and answers it. The decision and the lookup happen in
+ * one task of the loop, so they see the same state.
+ */
+final class ReadEvaluator {
+    /** Bounds the time that one query takes from the loop. Routers assemble longer pages. */
+    static final int MAX_PAGE_SIZE = 100;
+
+    private static final long FOLLOWER_WAIT_MS = 250;
+    private static final long PRIMARY_WAIT_MS = 1_000;
+    /** For an unchanged row, which lacks only a probe's reply. The primary would wait for the same witness round. */
+    private static final long PROBE_WAIT_MS = 1_500;
+
+    private enum Verdict {
+        SERVE,
+        /** The state is too old, but the rows are proven unchanged. */
+        SERVE_UNCHANGED,
+        WAIT,
+        REFUSE
+    }
+
+    private final StateView state;
+    private final ReadHost host;
+    private final FreshnessProver prover;
+    private final ChangeFilter changes;
+
+    ReadEvaluator(StateView state, ReadHost host, FreshnessProver prover, ChangeFilter changes) {
+        this.state = state;
+        this.host = host;
+        this.prover = prover;
+        this.changes = changes;
+    }
+
+    /** Returns the result of {@code read}, or null if it should wait. */
+    ReadResult.@Nullable Builder evaluate(PendingRead read, long nowNanos) {
+        TokenCheck tokenCheck = checkToken(read.query);
+        return switch (selectVerdict(read, tokenCheck, nowNanos)) {
+            case WAIT -> null;
+            case REFUSE -> createRefusal(read.query, tokenCheck);
+            case SERVE -> serveRead(read, state.getApplied().getPosition(), prover.getProvenTime(), nowNanos);
+            case SERVE_UNCHANGED ->
+                serveRead(
+                        read,
+                        Math.max(state.getApplied().getPosition(), changes.getCoveredPosition()),
+                        changes.getCoveredTime(),
+                        nowNanos);
+        };
+    }
+
+    /** Returns whether {@link #evaluate} would return null, without reading any row. */
+    boolean shouldWait(PendingRead read, long nowNanos) {
+        return selectVerdict(read, checkToken(read.query), nowNanos) == Verdict.WAIT;
+    }
+
+    /** Starts what a waiting {@code read} waits for. */
+    void requestProgress(PendingRead read) {
+        boolean reached = checkToken(read.query) instanceof TokenCheck.Reached;
+        boolean unchanged = changes.isUnchanged(read.query);
+        if (!reached && unchanged && !isTokenCovered(read.query)) {
+            prover.requestProbe(read.arrivalNanos);
+        } else if (!read.isFreshEnough(prover.getProvenTime())) {
+            prover.requestProbe(read.getRequiredNanos());
+        }
+        if (!host.isPrimary() && (!reached || (!unchanged && prover.isAwaitingLog()))) {
+            host.expediteReplication();
+        }
+    }
+
+    private TokenCheck checkToken(ReadQuery query) {
+        TokenCheck combined = new TokenCheck.Reached();
+        for (int index = 0; index < query.getTokenCount(); index++) {
+            TokenCheck check = state.checkToken(query.getToken(index));
+            switch (check) {
+                case TokenCheck.Lost _, TokenCheck.Invalid _ -> {
+                    return check;
+                }
+                case TokenCheck.NotReached _ -> combined = check;
+                case TokenCheck.Reached _ -> {}
+            }
+        }
+        return combined;
+    }
+
+    private Verdict selectVerdict(PendingRead read, TokenCheck tokenCheck, long nowNanos) {
+        boolean reached = tokenCheck instanceof TokenCheck.Reached;
+        if (!(reached || tokenCheck instanceof TokenCheck.NotReached) || !isAvailable(read.query)) {
+            return Verdict.REFUSE;
+        }
+        if (reached && read.isFreshEnough(prover.getProvenTime())) {
+            return Verdict.SERVE;
+        }
+        boolean unchanged = changes.isUnchanged(read.query);
+        if (unchanged
+                && (reached || isTokenCovered(read.query))
+                && (read.isFreshEnough(changes.getCoveredTime()) || read.isFreshEnough(prover.getProvenTime()))) {
+            return Verdict.SERVE_UNCHANGED;
+        }
+        boolean followsRow = unchanged && changes.isLive(nowNanos) && !prover.isSilent();
+        long maxWaitMs = host.isPrimary() ? PRIMARY_WAIT_MS : FOLLOWER_WAIT_MS;
+        if (followsRow && !changes.getCoveredTime().covers(read.arrivalNanos)) {
+            maxWaitMs = PROBE_WAIT_MS;
+        }
+        boolean mayImprove = !prover.isLagging() || followsRow;
+        return mayImprove && read.getAgeMs(nowNanos) < maxWaitMs ? Verdict.WAIT : Verdict.REFUSE;
+    }
+
+    private boolean isTokenCovered(ReadQuery query) {
+        for (LogPoint point : query.getTokenList()) {
+            if (!changes.covers(point) && !(state.checkToken(point) instanceof TokenCheck.Reached)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isAvailable(ReadQuery query) {
+        return switch (query.getKind()) {
+            case TOKEN_ONLY -> true;
+            case CLAIM -> state.areClaimsComplete() || state.isReadable();
+            case PAYOUT, ACCOUNT, ACCOUNT_PAYOUTS -> state.isReadable();
+            case UNRECOGNIZED -> false;
+        };
+    }
+
+    private ReadResult.Builder createRefusal(ReadQuery query, TokenCheck tokenCheck) {
+        ReadResult.Builder result = ReadResult.newBuilder();
+        return switch (tokenCheck) {
+            case TokenCheck.Lost lost ->
+                result.setStatus(ReadResult.Status.TOKEN_LOST).setLedgerEpoch(lost.ledgerEpoch());
+            case TokenCheck.Invalid _ -> result.setStatus(ReadResult.Status.TOKEN_INVALID);
+            case TokenCheck.NotReached _ ->
+                result.setStatus(
+                        isAvailable(query) ? ReadResult.Status.TOKEN_NOT_REACHED : ReadResult.Status.UNAVAILABLE);
+            case TokenCheck.Reached _ ->
+                result.setStatus(isAvailable(query) ? ReadResult.Status.TOO_STALE : ReadResult.Status.UNAVAILABLE);
+        };
+    }
+
+    private ReadResult.@Nullable Builder serveRead(
+            PendingRead read, long currentPosition, ProvenTime provenTime, long nowNanos) {
+        ReadQuery query = read.query;
+        ReadResult.Builder result = ReadResult.newBuilder();
+        if (findRows(query, result)) {
+            provenTime.getStaleness(nowNanos, TimeUnit.MICROSECONDS).ifPresent(result::setStalenessUs);
+            return result.setStatus(ReadResult.Status.FOUND)
+                    .setCurrentEpoch(state.getApplied().getEpoch())
+                    .setCurrentPosition(currentPosition);
+        }
+        // Until a forced ledger has read the receipts and rebuilt the claims, an absent payout may well have been paid.
+        if (!state.areClaimsComplete()) {
+            return result.setStatus(ReadResult.Status.UNAVAILABLE);
+        }
+        if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {
+            return evaluate(read, nowNanos);
+        }
+        return result.setStatus(ReadResult.Status.NOT_FOUND);
+    }
+
+    /** Adds the rows that {@code query} asks for to {@code result}, and returns whether they exist. */
+    private boolean findRows(ReadQuery query, ReadResult.Builder result) {
+        switch (query.getKind()) {
+            case CLAIM -> {
+                String accountId = state.findClaim(query.getIdempotencyKey());
+                if (accountId != null) {
+                    result.setClaimAccountId(accountId);
+                }
+                return accountId != null;
+            }
+            case ACCOUNT -> {
+                StoredAccount account = state.findAccount(query.getAccountId());
+                if (account != null) {
+                    result.setAccount(account);
+                }
+                return account != null;
+            }
+            case PAYOUT -> {
+                return findPayouts(query.getAccountId(), query.getIdempotencyKey(), 1, result);
+            }
+            case ACCOUNT_PAYOUTS -> {
+                String firstKey = query.getIdempotencyKey();
+                if (firstKey.isEmpty()) {
+                    StoredAccount account = state.findAccount(query.getAccountId());
+                    firstKey = account == null ? "" : account.getNewestKey();
+                }
+                int limit = Math.clamp(query.getLimit(), 1, MAX_PAGE_SIZE);
+                return findPayouts(query.getAccountId(), firstKey, limit, result);
+            }
+            case TOKEN_ONLY, UNRECOGNIZED -> {}
+        }
+        return true;
+    }
+
+    private boolean findPayouts(String accountId, String firstKey, int limit, ReadResult.Builder result) {
+        String key = firstKey;
+        while (!key.isEmpty() && result.getPayoutsCount() < limit) {
+            StoredPayout payout = state.findPayout(key);
+            if (payout == null || !payout.getEvidence().getAccountId().equals(accountId)) {
+                break;
+            }
+            result.addPayouts(payout);
+            key = payout.getPreviousKey();
+        }
+        return result.getPayoutsCount() > 0;
+    }
+}

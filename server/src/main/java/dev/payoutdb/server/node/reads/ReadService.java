@@ -1,0 +1,97 @@
+package dev.payoutdb.server.node.reads;
+
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.ReadReply;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.StateView;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/** A node's side of reading: it answers routers' queries, and proves the freshness of its state. */
+public final class ReadService implements StateListener {
+    private final EventLoop loop;
+    private final StateView state;
+    private final ChangeStream changes;
+    private final FreshnessProver prover;
+    private final ReadScheduler scheduler;
+
+    public ReadService(Environment environment, int shard, StateView state, ReadHost host) {
+        this.loop = environment.loop();
+        this.state = state;
+        this.changes = new ChangeStream(environment, state, host);
+        this.prover = new FreshnessProver(environment, shard, state, host, changes, this::wakeReads);
+        this.scheduler = new ReadScheduler(
+                environment,
+                host,
+                new ReadEvaluator(state, host, prover, changes.getFilter()),
+                new ReplyBuffer(environment.network(), shard, this::writeRoutingHints),
+                new QueryReadAhead(environment, state, host));
+    }
+
+    public void start() {
+        prover.start();
+    }
+
+    /** Handles a ReadRequest, a FreshnessProbe or a FreshnessReply. */
+    public void receive(String peer, Envelope envelope) {
+        switch (envelope.getMessageCase()) {
+            case READ_REQUEST -> {
+                prover.recordRead();
+                scheduler.receiveRequest(peer, envelope.getRequestId(), envelope.getReadRequest());
+            }
+            case FRESHNESS_PROBE -> prover.answerProbe(peer, envelope);
+            case FRESHNESS_REPLY -> prover.receiveReply(envelope.getRequestId(), envelope.getFreshnessReply());
+            default -> throw new IllegalArgumentException("Not a read message: " + envelope.getMessageCase());
+        }
+    }
+
+    /** Must be called when {@link ReadHost#isPrimary} or {@link ReadHost#findPrimary} has changed. */
+    public void onRoleChanged() {
+        changes.synchronize();
+        prover.onRoleChanged();
+        wakeReads();
+    }
+
+    /** Returns the proven upper bound of the state's staleness, or empty if nothing is proven. */
+    public OptionalLong getStalenessMs() {
+        return prover.getProvenTime().getStaleness(loop.nanoTime(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void onClaimAdded(String idempotencyKey, long position) {
+        changes.recordClaim(idempotencyKey, position);
+    }
+
+    @Override
+    public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
+        changes.recordPayout(payout, position);
+    }
+
+    @Override
+    public void onApplied() {
+        changes.synchronize();
+        prover.completeProofs();
+        wakeReads();
+    }
+
+    @Override
+    public void onReload() {
+        changes.clear();
+        prover.discardProofs();
+        wakeReads();
+    }
+
+    private void wakeReads() {
+        scheduler.wakeReads();
+    }
+
+    private void writeRoutingHints(ReadReply.Builder reply) {
+        reply.setApplied(state.getApplied())
+                .setLagging(prover.isLagging())
+                .setFollowsChanges(!prover.isSilent() && changes.getFilter().isLive(loop.nanoTime()));
+        getStalenessMs().ifPresent(reply::setStalenessMs);
+    }
+}

@@ -1,0 +1,199 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.KeyList;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.IndexEntry;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Looks up, in bulk, the payouts that a receipt could still settle or reconstruct. It repeats that, less and less
+ * often, for as long as there are any. An empty lookup proves nothing, unless the provider's bound is configured.
+ */
+final class ReceiptLookups {
+    private static final int KEYS_PER_LOOKUP = 1_000;
+    private static final long CHECK_INTERVAL_MS = 250;
+    private static final long MIN_PASS_INTERVAL_MS = 500;
+    private static final long MAX_PASS_INTERVAL_MS = 8_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final ReceiptReader reader;
+    private final ReceiptVerifier verifier;
+    private final BooleanSupplier mayReconstruct;
+    private final ShardState state;
+
+    /** When this primary first saw each batch closed. No request of the batch began after that. */
+    private final Map<Long, Long> batchClosedAtMs = new HashMap<>();
+
+    private long passIntervalMs = MIN_PASS_INTERVAL_MS;
+    private long lastPassAtMs = ShardContext.NEVER_MS;
+    private long lastUncertainCount;
+    private boolean backgroundPassRunning;
+    private boolean hasCompletedPass;
+
+    /** Creates the lookups. {@code mayReconstruct} is false while an original record may still be found. */
+    ReceiptLookups(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            ReceiptReader reader,
+            ReceiptVerifier verifier,
+            BooleanSupplier mayReconstruct) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.reader = reader;
+        this.verifier = verifier;
+        this.mayReconstruct = mayReconstruct;
+        state = context.getState();
+    }
+
+    void start() {
+        scope.repeat(CHECK_INTERVAL_MS, this::runPassIfDue);
+    }
+
+    /** Returns whether the provider has answered for every candidate at least once. */
+    boolean hasCompletedPass() {
+        return hasCompletedPass;
+    }
+
+    private void runPassIfDue() {
+        long uncertainCount = state.getHeader().getUncertainCount();
+        passIntervalMs = uncertainCount > lastUncertainCount ? MIN_PASS_INTERVAL_MS : passIntervalMs;
+        lastUncertainCount = uncertainCount;
+        if (!backgroundPassRunning
+                && mayReconstruct.getAsBoolean()
+                && context.getMonotonicMs() - lastPassAtMs >= passIntervalMs) {
+            backgroundPassRunning = true;
+            runPass(_ -> {
+                backgroundPassRunning = false;
+                lastPassAtMs = context.getMonotonicMs();
+                passIntervalMs = Math.min(2 * passIntervalMs, MAX_PASS_INTERVAL_MS);
+            });
+        }
+    }
+
+    /** Looks up every candidate once. {@code onFinished} learns whether the provider answered for all. */
+    void runPass(Consumer<Boolean> onFinished) {
+        Deque<LongFunction<List<IndexEntry>>> indexes = new ArrayDeque<>();
+        indexes.add(afterPosition -> state.scanAwaitingReceipt(afterPosition, KEYS_PER_LOOKUP));
+        for (Ledger ledger : state.getLedgers().getAll()) {
+            if (ledger.countUnresolvedSettled() > 0) {
+                indexes.add(afterPosition -> state.scanPositions(
+                        Math.max(afterPosition, ledger.getStart().getReplayPosition()),
+                        ledger.getEndPosition(),
+                        KEYS_PER_LOOKUP));
+            }
+        }
+        continuePass(indexes, 0, onFinished);
+    }
+
+    private void continuePass(
+            Deque<LongFunction<List<IndexEntry>>> indexes, long afterPosition, Consumer<Boolean> onFinished) {
+        if (indexes.isEmpty()) {
+            hasCompletedPass = true;
+            onFinished.accept(true);
+            return;
+        }
+        List<IndexEntry> entries = indexes.getFirst().apply(afterPosition);
+        if (entries.isEmpty()) {
+            indexes.removeFirst();
+            continuePass(indexes, 0, onFinished);
+            return;
+        }
+        Runnable next = () -> continuePass(indexes, entries.getLast().position(), onFinished);
+        List<StoredPayout> payouts = entries.stream()
+                .map(entry -> state.getPayout(entry.idempotencyKey()))
+                .filter(ReceiptLookups::needsReceipt)
+                .toList();
+        if (payouts.isEmpty()) {
+            scope.schedule(0, next);
+        } else {
+            lookUp(payouts, isComplete -> (isComplete ? next : (Runnable) () -> onFinished.accept(false)).run());
+        }
+    }
+
+    private static boolean needsReceipt(StoredPayout payout) {
+        return payout.getReceiptId().isEmpty()
+                ? payout.getBatchPosition() != 0
+                : payout.getGapStatus() == GapStatus.UNRESOLVED;
+    }
+
+    private void lookUp(List<StoredPayout> payouts, Consumer<Boolean> onFinished) {
+        KeyList.Builder keys = KeyList.newBuilder();
+        payouts.forEach(payout -> keys.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey()));
+        List<StoredPayout> pastBound =
+                payouts.stream().filter(this::isPastProviderBound).toList();
+        ReceiptRead read =
+                ReceiptRead.newBuilder().setLookup(keys).setIncludeBodies(true).build();
+        reader.readProvider(
+                read,
+                receipts -> {
+                    // A payout whose receipt is invalid stays as it is, and the next pass asks again.
+                    verifier.verify(
+                            receipts.stream()
+                                    .filter(receipt ->
+                                            receipt.getInvalidReason().isEmpty())
+                                    .toList(),
+                            ReceiptVerifier.PROVIDER_SOURCE);
+                    appendUnsentProofs(pastBound, receipts);
+                },
+                onFinished);
+    }
+
+    /** An open batch has no bound, because its gateway may be paused just before the write. */
+    private boolean isPastProviderBound(StoredPayout payout) {
+        long boundMs = context.getSetting(Setting.PROVIDER_REQUEST_BOUND_MS);
+        if (boundMs == 0
+                || payout.getState() != PayoutState.UNCERTAIN
+                || state.getOpenBatches().containsKey(payout.getBatchPosition())) {
+            return false;
+        }
+        long nowMs = context.getMonotonicMs();
+        return nowMs - batchClosedAtMs.computeIfAbsent(payout.getBatchPosition(), _ -> nowMs) > boundMs;
+    }
+
+    private void appendUnsentProofs(List<StoredPayout> pastBound, List<Receipt> receipts) {
+        Set<String> receivedKeys =
+                receipts.stream().map(Receipt::getIdempotencyKey).collect(Collectors.toSet());
+        if (receivedKeys.contains("")) {
+            // An invalid receipt without a key may be that of any of the payouts.
+            return;
+        }
+        Map<Long, BatchOutcome.Builder> proofs = new TreeMap<>();
+        for (StoredPayout payout : pastBound) {
+            if (!receivedKeys.contains(payout.getEvidence().getIdempotencyKey())) {
+                proofs.computeIfAbsent(
+                                payout.getBatchPosition(),
+                                position -> BatchOutcome.newBuilder()
+                                        .setBatchPosition(position)
+                                        .setDisposition(BatchOutcome.Disposition.PROVEN_UNSENT))
+                        .addUnsentKeys(payout.getEvidence().getIdempotencyKey());
+            }
+        }
+        proofs.values().forEach(proof -> commitLog.append(LogRecord.newBuilder().setOutcome(proof)));
+    }
+}

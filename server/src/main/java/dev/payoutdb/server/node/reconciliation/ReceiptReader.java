@@ -1,0 +1,196 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.protocol.ReceiptPages;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Reads receipts through the gateways, page by page. */
+final class ReceiptReader {
+    /** For a gateway that is not pulling, and so is probably dead. */
+    private static final long SILENT_GATEWAY_TIMEOUT_MS = 700;
+
+    private static final long STORE_TIMEOUT_MS = 2_000;
+    private static final long PROVIDER_TIMEOUT_MS = 15_000;
+    private static final long PROBE_INTERVAL_MS = 500;
+    private static final long PROBE_TIMEOUT_MS = 1_500;
+    private static final long RETRY_DELAY_MS = 200;
+    private static final int MAX_ATTEMPTS_PER_PAGE = 3;
+    private static final int SLICE_RECEIPTS = 4_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final Predicate<String> isPulling;
+    private int failureCount;
+
+    /** The last record that the processing of receipts has appended. */
+    private long appendedPosition;
+
+    ReceiptReader(ShardContext context, Scope scope, CommitLog commitLog, Predicate<String> isPulling) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.isPulling = isPulling;
+    }
+
+    /** Returns the read of a gateway's receipts for the batches after {@code afterPosition}. */
+    static ReceiptRead createStoreRead(long afterPosition, boolean includeBodies) {
+        return ReceiptRead.newBuilder()
+                .setStoredAfterPosition(afterPosition)
+                .setIncludeBodies(includeBodies)
+                .build();
+    }
+
+    /** Runs {@code callback} once all that the receipts so far have proven is applied. */
+    void awaitResults(Runnable callback) {
+        commitLog.awaitApplied(appendedPosition, callback);
+    }
+
+    /** Hands the receipts of {@code pages} to {@code onPage}, and runs {@code onDone} when there is room for more. */
+    void processPages(List<ReceiptPage> pages, Consumer<List<Receipt>> onPage, Runnable onDone) {
+        if (pages.isEmpty()) {
+            onDone.run();
+            return;
+        }
+        long previousPosition = appendedPosition;
+        List<Receipt> receipts = new ArrayList<>();
+        Runnable parse = () -> receipts.addAll(ReceiptPages.readReceipts(pages.getFirst()));
+        // One page may be uncommitted while the next is processed.
+        Runnable next = () -> commitLog.awaitApplied(
+                previousPosition, () -> processPages(pages.subList(1, pages.size()), onPage, onDone));
+        context.environment()
+                .loop()
+                .executeBlocking(parse, scope.guard(() -> processSlices(receipts, 0, onPage, next)));
+    }
+
+    private void processSlices(
+            List<Receipt> receipts, int startIndex, Consumer<List<Receipt>> onPage, Runnable onDone) {
+        int endIndex = Math.min(receipts.size(), startIndex + SLICE_RECEIPTS);
+        List<Receipt> slice = receipts.subList(startIndex, endIndex);
+        Runnable process = () -> {
+            long endPosition = commitLog.getEndPosition();
+            onPage.accept(slice);
+            appendedPosition = commitLog.getEndPosition() > endPosition ? commitLog.getEndPosition() : appendedPosition;
+            if (endIndex == receipts.size()) {
+                onDone.run();
+            } else {
+                scope.schedule(0, () -> processSlices(receipts, endIndex, onPage, onDone));
+            }
+        };
+        ReadAhead.runWithPayouts(
+                context.environment().loop(),
+                context.getState(),
+                Lists.transform(slice, Receipt::getIdempotencyKey),
+                scope.guard(process));
+    }
+
+    /** Reads the store of {@code gateway}. {@code onFinished} learns whether it was read to its end. */
+    void readStore(String gateway, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        new Transfer(() -> gateway, STORE_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
+    }
+
+    /** Reads from the provider through any gateway. {@code onFinished} learns whether every page was read. */
+    void readProvider(ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
+    }
+
+    /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */
+    private String selectGateway() {
+        List<String> gateways = context.getProcessNames(ProcessKind.GATEWAY);
+        List<String> pulling = gateways.stream().filter(isPulling).toList();
+        List<String> candidates = pulling.isEmpty() ? gateways : pulling;
+        return candidates.get(failureCount % candidates.size());
+    }
+
+    private final class Transfer {
+        private final Supplier<String> gatewaySelector;
+        private final long timeoutMs;
+        private final Consumer<List<Receipt>> onPage;
+        private final Consumer<Boolean> onFinished;
+
+        Transfer(
+                Supplier<String> gatewaySelector,
+                long timeoutMs,
+                Consumer<List<Receipt>> onPage,
+                Consumer<Boolean> onFinished) {
+            this.gatewaySelector = gatewaySelector;
+            this.timeoutMs = timeoutMs;
+            this.onPage = onPage;
+            this.onFinished = onFinished;
+        }
+
+        void requestPage(ReceiptRead read, int attempt) {
+            String gateway = gatewaySelector.get();
+            boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
+            Scope exchange = context.createScope();
+            Runnable onFailed = scope.guard(() -> {
+                exchange.close();
+                retryPage(gateway, read, attempt);
+            });
+            exchange.request(
+                    gateway,
+                    context.createMessage().setReceiptRead(read),
+                    isKnownAlive ? timeoutMs : SILENT_GATEWAY_TIMEOUT_MS,
+                    reply -> {
+                        exchange.close();
+                        scope.guard(() -> receivePage(read, reply.getReceiptPage(), attempt))
+                                .run();
+                    },
+                    onFailed);
+            if (!read.hasStoredAfterPosition()) {
+                scheduleProbe(exchange, gateway, onFailed);
+            }
+        }
+
+        /** Tells a silent gateway from a slow provider. A gateway answers a read without a source at once. */
+        private void scheduleProbe(Scope exchange, String gateway, Runnable onSilent) {
+            Runnable scheduleNext = () -> scheduleProbe(exchange, gateway, onSilent);
+            exchange.schedule(
+                    PROBE_INTERVAL_MS,
+                    scope.guard(() -> exchange.request(
+                            gateway,
+                            context.createMessage().setReceiptRead(ReceiptRead.getDefaultInstance()),
+                            PROBE_TIMEOUT_MS,
+                            _ -> scheduleNext.run(),
+                            () -> (isPulling.test(gateway) ? scheduleNext : onSilent).run())));
+        }
+
+        private void receivePage(ReceiptRead read, ReceiptPage page, int attempt) {
+            if (page.getFailed()) {
+                scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
+                return;
+            }
+            processPages(List.of(page), onPage, () -> {
+                if (page.getNextCursor().isEmpty()) {
+                    commitLog.awaitApplied(
+                            read.hasStoredAfterPosition() ? appendedPosition : commitLog.getEndPosition(),
+                            () -> onFinished.accept(true));
+                } else {
+                    requestPage(read.toBuilder().setCursor(page.getNextCursor()).build(), 1);
+                }
+            });
+        }
+
+        private void retryPage(String gateway, ReceiptRead read, int attempt) {
+            boolean isStoreRead = read.hasStoredAfterPosition();
+            failureCount += isStoreRead ? 0 : 1;
+            if (attempt < MAX_ATTEMPTS_PER_PAGE && (!isStoreRead || isPulling.test(gateway))) {
+                requestPage(read, attempt + 1);
+            } else {
+                onFinished.accept(false);
+            }
+        }
+    }
+}

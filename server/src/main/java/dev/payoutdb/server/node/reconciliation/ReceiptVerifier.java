@@ -1,0 +1,226 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.Contradiction;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.outbox.BatchMonitor;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.writes.PayoutAppender;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares receipts with the shard's state, and appends what they prove or contradict. */
+final class ReceiptVerifier {
+    static final String PROVIDER_SOURCE = "provider";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptVerifier.class);
+
+    private final ShardContext context;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final ShardState state;
+
+    /** The receipt IDs that are appended and not yet applied, by key. */
+    private final Map<String, String> unappliedReceiptIds = new HashMap<>();
+
+    private long contradictionPosition;
+
+    ReceiptVerifier(ShardContext context, CommitLog commitLog, PayoutAppender appender) {
+        this.context = context;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        state = context.getState();
+    }
+
+    /** Verifies {@code receipts} from {@code source}, and returns how many contradict the state. */
+    int verify(List<Receipt> receipts, String source) {
+        BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
+        long forcedEpoch =
+                state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
+        int contradictionCount = 0;
+        for (Receipt receipt : receipts) {
+            StoredPayoutOrBuilder payout = state.findPayoutView(receipt.getIdempotencyKey());
+            Contradiction.Builder contradiction;
+            if (!receipt.getInvalidReason().isEmpty()) {
+                contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0);
+            } else {
+                String explanation = payout == null
+                        ? verifyUnknown(receipt, source, forcedEpoch, outcome)
+                        : verifyKnown(receipt, payout, source, forcedEpoch != 0, outcome);
+                contradiction =
+                        explanation == null ? null : createContradiction(receipt.getIdempotencyKey(), explanation);
+            }
+            if (contradiction != null) {
+                contradictionCount++;
+                appendContradiction(contradiction, source);
+            }
+        }
+        if (outcome.getReceiptsCount() > 0) {
+            List<Receipt> settled = outcome.getReceiptsList();
+            commitLog.awaitApplied(
+                    commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
+                    () -> settled.forEach(receipt -> unappliedReceiptIds.remove(receipt.getIdempotencyKey())));
+        }
+        return contradictionCount;
+    }
+
+    /** Every shard gets an invalid receipt. Without an unknown range, it concerns only the shard with its payout. */
+    private static Contradiction.@Nullable Builder verifyInvalid(
+            Receipt receipt, @Nullable StoredPayoutOrBuilder payout, boolean hasUnknownRange) {
+        boolean isRelevant = payout == null
+                ? hasUnknownRange
+                : payout.getReceiptId().isEmpty() || !payout.getReceiptId().equals(receipt.getReceiptId());
+        if (!isRelevant) {
+            return null;
+        }
+        String consequence = "No payout with this key will be sent.";
+        boolean needsKeys = payout == null && (receipt.getIdempotencyKey().isEmpty() || receipt.getMayBeReplacement());
+        if (receipt.getIdempotencyKey().isEmpty()) {
+            consequence = "It has no key. Ask the bank which payout it is for, and which ones that replaces.";
+        } else if (needsKeys) {
+            consequence += " It may be a replacement. Ask the bank which payouts it replaces.";
+        }
+        return createContradiction(
+                        receipt.getIdempotencyKey(),
+                        "receipt_id=%s is invalid: %s. %s"
+                                .formatted(receipt.getReceiptId(), receipt.getInvalidReason(), consequence))
+                .setNeedsKeys(needsKeys);
+    }
+
+    private @Nullable String verifyKnown(
+            Receipt receipt,
+            StoredPayoutOrBuilder payout,
+            String source,
+            boolean hasUnknownRange,
+            BatchOutcome.Builder outcome) {
+        if (!receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
+            return "receipt_id=%s is for other content than the payout with this key."
+                    .formatted(receipt.getReceiptId());
+        }
+        if (!receipt.getBody().isEmpty() && payout.getGapStatus() == GapStatus.UNRESOLVED) {
+            appender.restoreBody(
+                    payout, receipt.getBody(), RequestHash.compute(receipt.getBody()), GapStatus.RECONSTRUCTED, source);
+        }
+        if (!payout.getReceiptId().isEmpty()) {
+            boolean isResultEqual =
+                    payout.hasResolvedBy() || receipt.getDeclined() == (payout.getState() == PayoutState.DECLINED);
+            return isResultEqual
+                    ? explainSecondReceipt(payout.getReceiptId(), receipt)
+                    : "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
+        }
+        String secondReceipt = addToOutcome(receipt, outcome);
+        if (secondReceipt == null && PayoutRules.isProvenUnsent(payout) && !hasUnknownRange) {
+            return "receipt_id=%s exists, although the log shows no send. The payout will not be sent again."
+                    .formatted(receipt.getReceiptId());
+        }
+        return secondReceipt;
+    }
+
+    private @Nullable String verifyUnknown(
+            Receipt receipt, String source, long forcedEpoch, BatchOutcome.Builder outcome) {
+        if (forcedEpoch == 0) {
+            // A gateway's store still has the batches that a forced failover discarded, at positions that are used
+            // again.
+            // That ledger read their receipts from the provider, and withheld the keys that it could not restore.
+            boolean isSettled =
+                    !source.equals(PROVIDER_SOURCE) && state.getLedgers().isWithheld(receipt.getIdempotencyKey());
+            return isSettled
+                    ? null
+                    : "receipt_id=%s is for a payout that this shard never committed."
+                            .formatted(receipt.getReceiptId());
+        }
+        if (receipt.getBody().isEmpty() || appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0) {
+            // The scan of the provider's log, which sign-off waits for, has the body.
+            return receipt.getBody().isEmpty() ? null : addToOutcome(receipt, outcome);
+        }
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        withholdReplacedPayout(request, receipt);
+        appender.appendPayout(request, receipt.getBody(), forcedEpoch);
+        return addToOutcome(receipt, outcome);
+    }
+
+    /** A forced failover may have lost the payout that {@code request} replaces, or only its cancellation. */
+    private void withholdReplacedPayout(PayoutRequest request, Receipt receipt) {
+        if (request.getReplaces().isEmpty()) {
+            return;
+        }
+        StoredPayoutOrBuilder original = state.findPayoutView(request.getReplaces());
+        if (original == null) {
+            // The lost payout may itself have been a replacement, and nothing names the payouts before it.
+            appendContradiction(
+                    createContradiction(
+                                    request.getReplaces(),
+                                    "receipt_id=%s is for a replacement of this payout, which was lost, and may have replaced others. No payout with this key will be sent, and none of account_id=%s until an operator releases the account."
+                                            .formatted(receipt.getReceiptId(), request.getAccountId()))
+                            .setWithheldAccountId(request.getAccountId()),
+                    PROVIDER_SOURCE);
+        } else if (original.getState() == PayoutState.PENDING || original.getState() == PayoutState.UNCERTAIN) {
+            appendContradiction(
+                    createContradiction(
+                            request.getReplaces(),
+                            "receipt_id=%s is for a replacement of this payout, although the log shows no cancellation. The payout will not be sent."
+                                    .formatted(receipt.getReceiptId())),
+                    PROVIDER_SOURCE);
+        }
+    }
+
+    private @Nullable String addToOutcome(Receipt receipt, BatchOutcome.Builder outcome) {
+        String appendedId = unappliedReceiptIds.putIfAbsent(receipt.getIdempotencyKey(), receipt.getReceiptId());
+        if (appendedId != null) {
+            return explainSecondReceipt(appendedId, receipt);
+        }
+        outcome.addReceipts(BatchMonitor.toEvidence(receipt));
+        return null;
+    }
+
+    private static @Nullable String explainSecondReceipt(String knownReceiptId, Receipt receipt) {
+        return knownReceiptId.equals(receipt.getReceiptId())
+                ? null
+                : "The provider has two receipts for this key: receipt_id=%s and receipt_id=%s."
+                        .formatted(knownReceiptId, receipt.getReceiptId());
+    }
+
+    boolean hasUnappliedContradiction() {
+        return contradictionPosition > state.getApplied().getPosition();
+    }
+
+    private static Contradiction.Builder createContradiction(String idempotencyKey, String explanation) {
+        return Contradiction.newBuilder().setIdempotencyKey(idempotencyKey).setExplanation(explanation);
+    }
+
+    private void appendContradiction(Contradiction.Builder contradiction, String source) {
+        List<Ledger> openLedgers = state.getLedgers().getOpen();
+        // Each primary repeats a forced ledger's scan. Its findings stay in that ledger, which lists each once.
+        long ledgerEpoch = openLedgers.isEmpty()
+                ? commitLog.getEpoch()
+                : state.getLedgers()
+                        .findOpenForced()
+                        .orElse(openLedgers.getLast())
+                        .getEpoch();
+        LOG.warn(
+                "Contradiction on shard={} from source={}: {}",
+                context.shard(),
+                source,
+                contradiction.getExplanation());
+        contradictionPosition = commitLog.append(LogRecord.newBuilder()
+                .setLedgerUpdate(LedgerUpdate.newBuilder()
+                        .setLedgerEpoch(ledgerEpoch)
+                        .setContradiction(contradiction.setSource(source))));
+    }
+}

@@ -1,0 +1,219 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.writes.PayoutAppender;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes every open ledger, also those of earlier epochs. After the gateways are fenced, it reads the original
+ * bodies and the gateways' receipts in parallel, reconstructs from receipts what is still unresolved, asks the provider
+ * about the rest, commits the result, and signs off if the policy allows.
+ */
+public final class Reconciler implements StateListener {
+    private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+    /** How long after the promotion unresolved entries wait for further sources to show themselves. */
+    private static final long SOURCE_WAIT_MS = 700;
+
+    private static final long SIGN_OFF_CHECK_INTERVAL_MS = 500;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final BodyRecovery bodyRecovery;
+    private final ShardState state;
+    private final ReceiptVerifier verifier;
+    private final StoreCrossCheck stores;
+    private final ReceiptLookups lookups;
+    private final ForcedRecovery forcedRecovery;
+    private final LogComparison comparison;
+    private final Set<String> checkedSources = new TreeSet<>();
+    private final Set<String> unreachableSources = new TreeSet<>();
+    private final Set<Long> appendedSignOffs = new HashSet<>();
+    private List<String> bodySources = List.of();
+    private Runnable onResultAppended = () -> {};
+    private long startedAtMs;
+    private long fencedPosition;
+    private boolean fenced;
+    private boolean bodiesSearched;
+    private boolean storesRead;
+    private boolean reconstructing;
+
+    public Reconciler(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            BodyRecovery bodyRecovery,
+            SourcePrefetch prefetch,
+            Predicate<String> isGatewayPulling) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.bodyRecovery = bodyRecovery;
+        state = context.getState();
+        ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
+        verifier = new ReceiptVerifier(context, commitLog, appender);
+        stores = new StoreCrossCheck(context, reader, verifier, prefetch, isGatewayPulling);
+        lookups = new ReceiptLookups(
+                context,
+                scope,
+                commitLog,
+                reader,
+                verifier,
+                () -> state.getLedgers().areAllReconciled());
+        forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, reader, verifier);
+        comparison = new LogComparison(context, scope, commitLog, reader, verifier);
+    }
+
+    /**
+     * Starts the cross-check.
+     *
+     * @param bodySources all the processes that may have bodies
+     * @param onResultAppended runs when the result, with the sign-off if that is automatic, is about to be committed
+     */
+    public void start(List<String> bodySources, Runnable onResultAppended) {
+        this.onResultAppended = onResultAppended;
+        this.bodySources = bodySources;
+        startedAtMs = context.getMonotonicMs();
+        context.listen(scope, this);
+        stores.start(getUnreconciled(), () -> {
+            storesRead = true;
+            reconstructIfReady();
+        });
+        bodyRecovery.start(this::onBodySourcesRead);
+        lookups.start();
+        scope.repeat(SIGN_OFF_CHECK_INTERVAL_MS, this::onApplied);
+        forcedRecovery.start();
+        comparison.start();
+    }
+
+    /** Reports the promotion, now that no batch of an older epoch can begin to be written. */
+    public void onGatewaysFenced() {
+        fenced = true;
+        state.getLedgers().getOpen().stream()
+                .filter(ledger -> !ledger.isPromoted())
+                .forEach(ledger -> commitLog.append(createStep(ledger, Step.PROMOTED, LedgerUpdate.newBuilder())));
+        fencedPosition = commitLog.getEndPosition();
+        reconstructIfReady();
+    }
+
+    private void onBodySourcesRead() {
+        if (!bodiesSearched && (countUnresolved() == 0 || context.getMonotonicMs() - startedAtMs >= SOURCE_WAIT_MS)) {
+            bodiesSearched = true;
+            reconstructIfReady();
+        }
+    }
+
+    private List<Ledger> getUnreconciled() {
+        return state.getLedgers().getOpen().stream()
+                .filter(ledger -> !ledger.isReconciled())
+                .toList();
+    }
+
+    private long countUnresolved() {
+        return getUnreconciled().stream().mapToLong(Ledger::countUnresolved).sum();
+    }
+
+    private void reconstructIfReady() {
+        if (reconstructing || !fenced || !bodiesSearched || !storesRead) {
+            return;
+        }
+        reconstructing = true;
+        // The gateways' latest reports may settle what is uncertain, and spare a lookup.
+        commitLog.awaitApplied(
+                state.getHeader().getUncertainCount() > 0 ? commitLog.getEndPosition() : fencedPosition,
+                () -> stores.reconstruct(getUnreconciled(), this::askProvider));
+    }
+
+    private void askProvider() {
+        boolean hasQuestions = state.getHeader().getUncertainCount() > 0
+                || getUnreconciled().stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0);
+        if (!hasQuestions) {
+            commitResult();
+            return;
+        }
+        lookups.runPass(isComplete -> {
+            (isComplete ? checkedSources : unreachableSources).add(ReceiptVerifier.PROVIDER_SOURCE);
+            commitResult();
+        });
+    }
+
+    private void commitResult() {
+        checkedSources.addAll(bodyRecovery.getReadSources());
+        stores.getResults().forEach((gateway, isRead) -> (isRead ? checkedSources : unreachableSources).add(gateway));
+        if (countUnresolved() > 0) {
+            bodySources.stream()
+                    .filter(source -> !checkedSources.contains(source))
+                    .forEach(unreachableSources::add);
+        }
+        for (Ledger ledger : getUnreconciled()) {
+            LOG.info(
+                    "Reconciled the ledger of epoch={} with unresolved={}",
+                    ledger.getEpoch(),
+                    ledger.countUnresolved());
+            commitLog.append(createStep(
+                    ledger,
+                    Step.RECONCILED,
+                    LedgerUpdate.newBuilder()
+                            .addAllCheckedSources(checkedSources)
+                            .addAllUnreachableSources(unreachableSources)));
+            // Applying it checks the blockers, so the sign-off can share the result's commit.
+            appendSignOffIfAutomatic(ledger);
+        }
+        onResultAppended.run();
+    }
+
+    /** Returns whether every ledger is signed off once the records appended so far are applied. */
+    public boolean isSignOffAppended() {
+        return !verifier.hasUnappliedContradiction()
+                && state.getLedgers().getOpen().stream()
+                        .allMatch(ledger ->
+                                appendedSignOffs.contains(ledger.getEpoch()) && ledger.countOpenContradictions() == 0);
+    }
+
+    /** Signs off the ledgers whose last blocker has gone, such as a contradiction that an operator settled. */
+    @Override
+    public void onApplied() {
+        if (!state.getLedgers().areAllSignedOff()) {
+            state.getLedgers().getOpen().stream()
+                    .filter(ledger -> ledger.getSignOffBlockers().isEmpty())
+                    .forEach(this::appendSignOffIfAutomatic);
+        }
+    }
+
+    private void appendSignOffIfAutomatic(Ledger ledger) {
+        boolean isAutomatic = switch (ledger.getStart().getCause()) {
+            case FORCED_FAILOVER -> false;
+            case NEW_CLUSTER, RESTART, SWITCHOVER ->
+                ledger.isEmpty() || !context.getTopology().isManualSignOff();
+            default -> !context.getTopology().isManualSignOff();
+        };
+        // Without this wait, a sign-off while no gateway is up would freeze paid entries as unresolved.
+        boolean hasReadReceipts = ledger.countUnresolvedSettled() == 0 || lookups.hasCompletedPass();
+        if (isAutomatic && hasReadReceipts && appendedSignOffs.add(ledger.getEpoch())) {
+            commitLog.awaitApplied(
+                    commitLog.append(createStep(ledger, Step.SIGNED_OFF, LedgerUpdate.newBuilder())),
+                    () -> appendedSignOffs.remove(ledger.getEpoch()));
+        }
+    }
+
+    static LogRecord.Builder createStep(Ledger ledger, Step step, LedgerUpdate.Builder update) {
+        return LogRecord.newBuilder()
+                .setLedgerUpdate(update.setLedgerEpoch(ledger.getEpoch()).setStep(step));
+    }
+}

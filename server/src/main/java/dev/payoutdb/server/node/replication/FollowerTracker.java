@@ -1,0 +1,164 @@
+package dev.payoutdb.server.node.replication;
+
+import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.FollowerReport;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PrimaryAnnouncement;
+import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.node.commit.Leadership;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/** A primary's view of its followers: who is the standby, and how far each region has fsynced the log. */
+public final class FollowerTracker {
+    private static final long REACHABLE_TIMEOUT_MS = 2_000;
+    private static final long ANNOUNCE_INTERVAL_MS = 500;
+    private static final long SITE_POLL_INTERVAL_MS = 3_000;
+
+    private record Progress(FollowerReport report, long receivedAtMs) {}
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final Leadership leadership;
+    private final LongSupplier completedHeartbeat;
+    private final Map<String, Progress> followers = new HashMap<>();
+    private final long startedAtMs;
+    private Set<String> lostSites = Set.of();
+    private long replicatedPosition;
+    private long slowestPosition;
+
+    public FollowerTracker(ShardContext context, Scope scope, Leadership leadership, LongSupplier completedHeartbeat) {
+        this.context = context;
+        this.scope = scope;
+        this.leadership = leadership;
+        this.completedHeartbeat = completedHeartbeat;
+        startedAtMs = context.getMonotonicMs();
+    }
+
+    public void start() {
+        scope.repeat(
+                ANNOUNCE_INTERVAL_MS,
+                () -> context.getPeerNodes().stream()
+                        .filter(node -> !isReachable(node))
+                        .forEach(this::sendAnnouncement));
+        scope.repeat(SITE_POLL_INTERVAL_MS, this::pollLostSites);
+    }
+
+    public void receive(String follower, FollowerReport report) {
+        followers.put(follower, new Progress(report, context.getMonotonicMs()));
+        updatePositions();
+        sendAnnouncement(follower);
+    }
+
+    private void sendAnnouncement(String follower) {
+        context.send(
+                follower,
+                context.createMessage()
+                        .setPrimaryAnnouncement(PrimaryAnnouncement.newBuilder()
+                                .setEpoch(leadership.getEpoch())
+                                .setStandby(getStandby())
+                                .setCompletedHeartbeat(completedHeartbeat.getAsLong())
+                                .setWitnessGroup(leadership.shardRecord().getWitnessGroup())));
+    }
+
+    private void pollLostSites() {
+        List<String> coordinators = context.getProcessNames(ProcessKind.COORDINATOR);
+        String coordinator = coordinators.get(context.environment().random().nextInt(coordinators.size()));
+        scope.request(
+                coordinator,
+                context.createMessage()
+                        .setCoordinatorRequest(
+                                CoordinatorRequest.newBuilder().setReadCluster(ReadCluster.getDefaultInstance())),
+                SITE_POLL_INTERVAL_MS,
+                reply -> {
+                    lostSites = reply.getCoordinatorReply().getLostSitesList().stream()
+                            .filter(DeclareSite::getLost)
+                            .map(DeclareSite::getSite)
+                            .collect(Collectors.toSet());
+                    updatePositions();
+                },
+                () -> {});
+    }
+
+    public boolean isReachable(String follower) {
+        Progress progress = followers.get(follower);
+        return progress != null && context.getMonotonicMs() - progress.receivedAtMs() <= REACHABLE_TIMEOUT_MS;
+    }
+
+    /** Returns the first reachable successor. Until they have had time to report, all count as reachable. */
+    public String getStandby() {
+        List<String> successors = context.getSuccessors(context.getName());
+
+        return successors.stream()
+                .filter(node -> isNew() || isReachable(node))
+                .findFirst()
+                .orElse(successors.isEmpty() ? "" : successors.getFirst());
+    }
+
+    public FollowerReport getReport(String follower) {
+        Progress progress = followers.get(follower);
+        return progress == null ? FollowerReport.getDefaultInstance() : progress.report();
+    }
+
+    /** Returns the position that a node in each region, and the standby while it answers, has fsynced. */
+    public long getReplicatedPosition() {
+        return replicatedPosition;
+    }
+
+    /** Returns the position that every follower that answers has fsynced too. */
+    public long getSlowestPosition() {
+        return slowestPosition;
+    }
+
+    private void updatePositions() {
+        replicatedPosition = Math.max(replicatedPosition, computeReplicatedPosition());
+        slowestPosition = context.getPeerNodes().stream()
+                .filter(node -> isNew() || isReachable(node))
+                .mapToLong(this::getDurablePosition)
+                .reduce(replicatedPosition, Math::min);
+    }
+
+    /** Returns whether a follower that has not reported may still be on its way to do so. */
+    private boolean isNew() {
+        return context.getMonotonicMs() - startedAtMs <= REACHABLE_TIMEOUT_MS;
+    }
+
+    private long computeReplicatedPosition() {
+        Map<String, Long> positionBySite = new TreeMap<>();
+        for (ProcessSpec node : context.getTopology().getNodes(context.shard())) {
+            if (!lostSites.contains(node.site())) {
+                positionBySite.merge(node.site(), getDurablePosition(node.name()), Math::max);
+            }
+        }
+        long position = positionBySite.values().stream()
+                .mapToLong(Long::longValue)
+                .min()
+                .orElse(0);
+        String standby = getStandby();
+        return isReachable(standby) ? Math.min(position, getDurablePosition(standby)) : position;
+    }
+
+    private long getDurablePosition(String node) {
+        if (node.equals(context.getName())) {
+            return context.getLog().getCommittedPosition();
+        }
+        LogPoint durable = getReport(node).getDurable();
+        // Until it has a record of the last forced epoch, a follower may yet find that it has diverged, and discard
+        // all.
+        boolean isLasting = durable.getEpoch() >= leadership.shardRecord().getForcedEpoch();
+        return isLasting && context.getState().checkToken(durable) instanceof TokenCheck.Reached
+                ? durable.getPosition()
+                : 0;
+    }
+}

@@ -1,0 +1,148 @@
+package dev.payoutdb.server.node.replication;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.ChunkPage;
+import dev.payoutdb.core.proto.ChunkRead;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Fetch;
+import dev.payoutdb.core.proto.FetchReply;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.IndexEntry;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.protocol.ChunkPages;
+import dev.payoutdb.server.protocol.ChunkReadQueue;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** Serves a node's committed log to followers, and its bodies to a reconciling primary. Every node runs one. */
+public final class LogServer implements StateListener {
+    private static final long FETCH_HOLD_MS = 500;
+    private static final int STATE_BODY_PAGE_ENTRIES = 2_000;
+
+    private record HeldFetch(Envelope request, long receivedAtMs) {}
+
+    private final ShardContext context;
+    private final ChunkReadQueue chunkReads;
+    private final BiPredicate<String, Fetch> mayReload;
+    private final LongSupplier trimPosition;
+    private final BooleanSupplier holdsFetches;
+
+    /** Each follower's newest fetch, which replaces its older ones. */
+    private final Map<String, HeldFetch> heldFetches = new TreeMap<>();
+
+    /**
+     * Creates the server.
+     *
+     * @param mayReload whether the follower that sent a fetch may discard its data, because no ledger still needs it
+     */
+    public LogServer(
+            ShardContext context,
+            BiPredicate<String, Fetch> mayReload,
+            LongSupplier trimPosition,
+            BooleanSupplier holdsFetches) {
+        this.holdsFetches = holdsFetches;
+        this.context = context;
+        chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
+        this.mayReload = mayReload;
+        this.trimPosition = trimPosition;
+    }
+
+    public void receiveFetch(String follower, Envelope request) {
+        heldFetches.put(follower, new HeldFetch(request, context.getMonotonicMs()));
+        answerFetches();
+    }
+
+    @Override
+    public void onApplied() {
+        answerFetches();
+    }
+
+    /** Answers the fetches for which there are chunks, and those that have waited long enough. */
+    public void answerFetches() {
+        if (!context.getState().isReloading() && !holdsFetches.getAsBoolean()) {
+            heldFetches.entrySet().removeIf(entry -> answerFetch(entry.getKey(), entry.getValue()));
+        }
+    }
+
+    private boolean answerFetch(String follower, HeldFetch held) {
+        Fetch fetch = held.request().getFetch();
+        LogPoint previous = fetch.getCommitted();
+        ShardLog log = context.getLog();
+        long committedPosition = log.getCommittedPosition();
+        boolean isExpired = context.getMonotonicMs() - held.receivedAtMs() >= FETCH_HOLD_MS;
+        boolean isDiverged = context.getState().checkToken(previous) instanceof TokenCheck.Lost;
+        FetchReply.Builder reply =
+                FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
+        boolean isTrimmed = previous.getPosition() < log.getBase().getPosition()
+                && previous.getEpoch() <= log.getBase().getEpoch();
+        if (isDiverged || isTrimmed) {
+            if (!mayReload.test(follower, fetch)) {
+                return isExpired;
+            }
+            reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
+        } else if (previous.getPosition() < committedPosition
+                && previous.getPosition() >= log.getBase().getPosition()
+                && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
+            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
+            reply.addAllChunks(log.read(
+                    previous.getPosition(),
+                    committedPosition,
+                    Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2)));
+        } else if (isExpired) {
+            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
+        } else {
+            return false;
+        }
+        context.send(follower, Protos.createReply(held.request()).setFetchReply(reply));
+        return true;
+    }
+
+    public void receiveChunkRead(String peer, Envelope request) {
+        chunkReads.add(peer, request, this::readPage);
+    }
+
+    private ChunkPage readPage(ChunkRead read) {
+        if (context.getState().isReloading()) {
+            return ChunkPages.createRefusal(read);
+        }
+        boolean isTrimmed =
+                read.getAfterPosition() < Math.min(context.getLog().getBase().getPosition(), read.getEndPosition());
+        return isTrimmed && read.getContent() == ChunkRead.Content.BODIES
+                ? readBodiesFromState(read)
+                : ChunkPages.readPage(context.getLog(), read, context.getPageBytes());
+    }
+
+    /** Reads bodies that lie before the log's base, after a trim or a snapshot. */
+    private ChunkPage readBodiesFromState(ChunkRead read) {
+        long endPosition = Math.min(context.getLog().getBase().getPosition(), read.getEndPosition());
+        List<IndexEntry> entries =
+                context.getState().scanPositions(read.getAfterPosition(), endPosition, STATE_BODY_PAGE_ENTRIES);
+        BodyList.Builder bodies = BodyList.newBuilder();
+        for (IndexEntry entry : entries) {
+            StoredPayout payout = context.getState().getPayout(entry.idempotencyKey());
+            ByteString body = payout.getBody().isEmpty() ? payout.getWithheldBody() : payout.getBody();
+            if (!body.isEmpty()) {
+                bodies.addBodies(body);
+            }
+        }
+        return ChunkPage.newBuilder()
+                .setAfterPosition(read.getAfterPosition())
+                .setThroughPosition(
+                        entries.isEmpty() ? endPosition : entries.getLast().position())
+                .addChunks(LogChunk.newBuilder().setBodies(bodies.build().toByteString()))
+                .setLast(true)
+                .build();
+    }
+}

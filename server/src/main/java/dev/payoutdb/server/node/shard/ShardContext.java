@@ -1,0 +1,122 @@
+package dev.payoutdb.server.node.shard;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.StateMachine;
+import dev.payoutdb.server.protocol.Messenger;
+import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.storage.log.LogStore;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.Comparator;
+import java.util.List;
+
+/** What every role of a node works with. */
+public record ShardContext(
+        Environment environment, int shard, Messenger messenger, LogStore logStore, StateMachine stateMachine) {
+
+    /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */
+    public static final long NEVER_MS = Long.MIN_VALUE / 2;
+
+    public String getName() {
+        return environment.processName();
+    }
+
+    public ShardLog getLog() {
+        return logStore.getLog(shard);
+    }
+
+    public ShardState getState() {
+        return stateMachine.getState();
+    }
+
+    public LogPoint getCommitted() {
+        return getLogPoint(getLog().getCommittedPosition());
+    }
+
+    public LogPoint getLogPoint(long position) {
+        return Protos.createPoint(getLog().getEpochAt(position), position);
+    }
+
+    public Topology getTopology() {
+        return environment.getTopology();
+    }
+
+    public long getSetting(Setting setting) {
+        return environment.getSetting(setting);
+    }
+
+    public int getPageBytes() {
+        return Math.toIntExact(getSetting(Setting.PAGE_BYTES));
+    }
+
+    public long getMonotonicMs() {
+        return environment.loop().monotonicMillis();
+    }
+
+    public long getWallClockMs() {
+        return environment.loop().currentTimeMillis();
+    }
+
+    /** Returns the site of {@code process}, or an empty string if the topology no longer has it. */
+    public String getSite(String process) {
+        return getTopology().findProcess(process).map(ProcessSpec::site).orElse("");
+    }
+
+    public boolean isInOwnSite(String process) {
+        return getSite(process).equals(getSite(getName()));
+    }
+
+    /** Returns the shard's other nodes. */
+    public List<String> getPeerNodes() {
+        return getTopology().getNodes(shard).stream()
+                .map(ProcessSpec::name)
+                .filter(name -> !name.equals(getName()))
+                .toList();
+    }
+
+    public List<String> getProcessNames(ProcessKind kind) {
+        return getTopology().getProcesses(kind).stream().map(ProcessSpec::name).toList();
+    }
+
+    /** Returns the witnesses of {@code witnessGroup}, or of the shard's initial group if it is empty. */
+    public List<String> getWitnesses(String witnessGroup) {
+        String group = witnessGroup.isEmpty() ? getTopology().getInitialWitnessGroup(shard) : witnessGroup;
+        return getTopology().getWitnesses(group).stream().map(ProcessSpec::name).toList();
+    }
+
+    /** Returns the nodes that may succeed {@code primary}, in order: the other region's, and then its own. */
+    public List<String> getSuccessors(String primary) {
+        String primarySite = getSite(primary);
+        return getTopology().getNodes(shard).stream()
+                .filter(node -> !node.name().equals(primary))
+                .sorted(Comparator.comparing(node -> node.site().equals(primarySite)))
+                .map(ProcessSpec::name)
+                .toList();
+    }
+
+    public Envelope.Builder createMessage() {
+        return Envelope.newBuilder().setShard(shard);
+    }
+
+    public void send(String peer, Envelope.Builder message) {
+        messenger.send(peer, message);
+    }
+
+    public Scope createScope() {
+        return new Scope(environment.loop(), messenger);
+    }
+
+    /** Registers {@code listener} until {@code scope} closes. */
+    public void listen(Scope scope, StateListener listener) {
+        getState().addListener(listener);
+        scope.onClose(() -> getState().removeListener(listener));
+    }
+}

@@ -1,0 +1,145 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.topology.Setting;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies consecutive chunks to a state, one slice at a time. During a backlog, other threads parse the next slices and
+ * read their rows from the store.
+ */
+final class ApplyPipeline {
+    private static final int SLICES_PER_PAGE = 8;
+    private static final int MAX_SLICES = 6;
+
+    /** Supplies the chunks. */
+    @FunctionalInterface
+    interface Source {
+        /** Returns the chunks after {@code afterPosition}, up to the one that reaches {@code maxBytes}, or none. */
+        List<LogChunk> read(long afterPosition, int maxBytes);
+    }
+
+    private static final class Slice {
+        final Deque<ParsedChunk> chunks = new ArrayDeque<>();
+        final ReadAhead rows = new ReadAhead();
+        boolean isReady;
+
+        void parse(List<LogChunk> encoded) {
+            encoded.forEach(chunk -> chunks.add(ParsedChunk.parse(chunk)));
+        }
+    }
+
+    private final EventLoop loop;
+    private final int sliceBytes;
+    private final ShardState state;
+    private final RecordApplier applier;
+    private final Source source;
+    private final Runnable onSliceReady;
+    private final Deque<Slice> slices = new ArrayDeque<>();
+    private @Nullable OpeningReadAhead opening;
+    private long readPosition;
+    private boolean closed;
+
+    ApplyPipeline(Environment environment, ShardState state, Source source, Runnable onSliceReady) {
+        loop = environment.loop();
+        sliceBytes = Math.toIntExact(Math.ceilDiv(environment.getSetting(Setting.PAGE_BYTES), SLICES_PER_PAGE));
+        this.state = state;
+        this.source = source;
+        this.onSliceReady = onSliceReady;
+        applier = new RecordApplier(state);
+        readPosition = state.getApplied().getPosition();
+    }
+
+    /** Returns whether other threads are still preparing the next slice. {@code onSliceReady} runs when they are done. */
+    boolean isWaiting() {
+        return (!slices.isEmpty() && !slices.getFirst().isReady) || (opening != null && opening.isWaiting());
+    }
+
+    /** Applies the next slice, or a part of it. The source must have unapplied chunks, and {@link #isWaiting} be false. */
+    void applySlice() {
+        if (slices.isEmpty()) {
+            Slice first = new Slice();
+            first.parse(readChunks());
+            first.isReady = true;
+            slices.add(first);
+        }
+        prepareSlices();
+        Slice slice = slices.getFirst();
+        while (!slice.chunks.isEmpty() && applier.applyChunk(slice.chunks.getFirst())) {
+            slice.chunks.removeFirst();
+            closeOpening();
+        }
+        if (slice.chunks.isEmpty()) {
+            slices.removeFirst().rows.release();
+            return;
+        }
+        if (opening == null) {
+            opening = new OpeningReadAhead(loop, state, onSliceReady);
+        }
+        opening.advance();
+    }
+
+    private void closeOpening() {
+        if (opening != null) {
+            opening.close();
+            opening = null;
+        }
+    }
+
+    private List<LogChunk> readChunks() {
+        List<LogChunk> chunks = source.read(readPosition, sliceBytes);
+        if (!chunks.isEmpty()) {
+            readPosition = Protos.getLastPosition(chunks.getLast());
+        }
+        return chunks;
+    }
+
+    private void prepareSlices() {
+        while (slices.size() < MAX_SLICES) {
+            List<LogChunk> chunks = readChunks();
+            if (chunks.isEmpty()) {
+                return;
+            }
+            slices.add(prepareSlice(chunks));
+        }
+    }
+
+    private Slice prepareSlice(List<LogChunk> chunks) {
+        Slice slice = new Slice();
+        List<String> payoutKeys = new ArrayList<>();
+        List<String> accountIds = new ArrayList<>();
+        loop.executeBlocking(
+                () -> {
+                    slice.parse(chunks);
+                    Set<String> createdKeys = new HashSet<>();
+                    slice.chunks.forEach(chunk -> chunk.collectRowKeys(createdKeys, payoutKeys, accountIds));
+                },
+                () -> {
+                    if (!closed) {
+                        slice.rows.readForUpdate(loop, state.tables, payoutKeys, accountIds, () -> markReady(slice));
+                    }
+                });
+        return slice;
+    }
+
+    private void markReady(Slice slice) {
+        slice.isReady = true;
+        onSliceReady.run();
+    }
+
+    /** Drops the slices that are not applied. */
+    void close() {
+        closed = true;
+        closeOpening();
+        slices.forEach(slice -> slice.rows.release());
+    }
+}

@@ -1,0 +1,138 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.StoredLedger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The gap ledger of one promotion. Only the records of the log change it. */
+public final class Ledger {
+    final StoredLedger.Builder row;
+    final TotalSet totals;
+
+    Ledger(StoredLedger stored) {
+        row = stored.toBuilder().clearTotals();
+        totals = new TotalSet(stored.getTotalsList());
+    }
+
+    /** Returns the epoch that the promotion started, which identifies the ledger in its shard. */
+    public long getEpoch() {
+        return row.getNewEpoch();
+    }
+
+    public EpochStart getStart() {
+        return row.getStart();
+    }
+
+    public long getEndPosition() {
+        return row.getEndPosition();
+    }
+
+    public long getBodySearchPosition() {
+        return row.getBodySearchPosition();
+    }
+
+    public long getLastBodyPosition() {
+        return row.getLastBodyPosition();
+    }
+
+    public boolean isForced() {
+        return getStart().getCause() == PromotionCause.FORCED_FAILOVER;
+    }
+
+    public boolean isEmpty() {
+        return totals.count((_, _) -> true) == 0;
+    }
+
+    public boolean isPromoted() {
+        return row.getPromotedAtMs() != 0;
+    }
+
+    public boolean isReconciled() {
+        return row.getReconciledAtMs() != 0;
+    }
+
+    public boolean isSignedOff() {
+        return row.getSignedOffAtMs() != 0;
+    }
+
+    public boolean isCompared() {
+        return row.hasComparison();
+    }
+
+    public boolean isFenceConfirmed() {
+        return row.hasFenceConfirmedBy();
+    }
+
+    public boolean areReceiptsRead() {
+        return row.getReceiptsRead();
+    }
+
+    public boolean areClaimsRebuilt() {
+        return row.getClaimsRebuilt();
+    }
+
+    public long countUnresolved() {
+        return countUnresolved(_ -> true);
+    }
+
+    /** Counts the entries that a receipt could reconstruct. */
+    public long countUnresolvedSettled() {
+        return countUnresolved(state -> state == PayoutState.PAID || state == PayoutState.DECLINED);
+    }
+
+    private long countUnresolved(Predicate<PayoutState> stateFilter) {
+        return totals.count((state, gapStatus) -> gapStatus == GapStatus.UNRESOLVED && stateFilter.test(state));
+    }
+
+    public long getContradictionCount() {
+        return row.getContradictionCount();
+    }
+
+    public long countOpenContradictions() {
+        return row.getContradictionCount() - row.getSettledContradictionCount();
+    }
+
+    /** Explains what must happen before anyone can sign off. Unresolved entries do not block it. */
+    public List<String> getSignOffBlockers() {
+        List<String> blockers = new ArrayList<>();
+        if (isSignedOff()) {
+            return blockers;
+        }
+        if (!isPromoted()) {
+            blockers.add("The gateways are not fenced yet.");
+        }
+        if (!isReconciled()) {
+            blockers.add("The cross-check of logs and receipts is still running.");
+        }
+        long contradictionCount = countOpenContradictions();
+        if (contradictionCount > 0) {
+            blockers.add(
+                    "Sources contradict each other in %d cases. An operator must review and settle the contradictions."
+                            .formatted(contradictionCount));
+        }
+        if (row.getNeedsKeys()) {
+            blockers.add(
+                    "An invalid receipt does not tell which payout it is for or replaces. Ask the bank, and settle the contradictions with those keys in withhold_keys.");
+        }
+        if (isForced() && !isFenceConfirmed()) {
+            blockers.add(
+                    "An operator must confirm that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request from them.");
+        }
+        if (isForced() && !areReceiptsRead()) {
+            blockers.add("The provider's receipt log has not been read since the operator's confirmation.");
+        }
+        if (isForced() && !areClaimsRebuilt()) {
+            blockers.add("The key claims are not rebuilt from all shards yet.");
+        }
+        return blockers;
+    }
+
+    public StoredLedger toStored() {
+        return row.clone().addAllTotals(totals.toTotals()).build();
+    }
+}

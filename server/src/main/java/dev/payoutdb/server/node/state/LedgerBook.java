@@ -1,0 +1,195 @@
+package dev.payoutdb.server.node.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StoredLedger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's ledgers. As each epoch has one, they are also its epoch history. */
+public final class LedgerBook {
+    private final PositionTable<StoredLedger> table;
+    private final NavigableMap<Long, Ledger> ledgers = new TreeMap<>();
+    private final Set<Long> changedEpochs = new TreeSet<>();
+
+    /** The ledgers that are not signed off. Hot paths look at these alone. */
+    private final List<Ledger> openLedgers = new ArrayList<>();
+
+    /** The union of all ledgers' {@code withheld_keys}. */
+    private final Set<String> withheldKeys = new HashSet<>();
+
+    /** The union of all ledgers' {@code withheld_account_ids}. */
+    private final Set<String> withheldAccountIds = new HashSet<>();
+
+    /** A changed ledger. A reconciliation updates the same one for every entry. */
+    private @Nullable Ledger lastUpdated;
+
+    LedgerBook(PositionTable<StoredLedger> table) {
+        this.table = table;
+        table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
+        ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
+        ledgers.values().forEach(ledger -> withheldKeys.addAll(ledger.row.getWithheldKeysList()));
+        indexWithheldAccounts();
+    }
+
+    /** Returns all ledgers, oldest first. */
+    public Collection<Ledger> getAll() {
+        return Collections.unmodifiableCollection(ledgers.values());
+    }
+
+    /** Returns the ledgers that are not signed off, oldest first. */
+    public List<Ledger> getOpen() {
+        return List.copyOf(openLedgers);
+    }
+
+    public @Nullable Ledger find(long epoch) {
+        return ledgers.get(epoch);
+    }
+
+    public boolean areAllSignedOff() {
+        return openLedgers.isEmpty();
+    }
+
+    public boolean areAllReconciled() {
+        for (Ledger ledger : openLedgers) {
+            if (!ledger.isReconciled()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean areAllClaimsRebuilt() {
+        for (Ledger ledger : openLedgers) {
+            if (ledger.isForced() && !ledger.areClaimsRebuilt()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the newest forced ledger that is not signed off. Receipts may name payouts of its unknown range. */
+    public Optional<Ledger> findOpenForced() {
+        return openLedgers.reversed().stream().filter(Ledger::isForced).findFirst();
+    }
+
+    /** Returns the newest epoch that a forced failover started, or 0. */
+    public long getForcedEpoch() {
+        return ledgers.descendingMap().values().stream()
+                .filter(Ledger::isForced)
+                .mapToLong(Ledger::getEpoch)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Classifies {@code token} against the log that is applied up to {@code applied}. */
+    TokenCheck checkToken(LogPoint token, LogPoint applied) {
+        if (token.getPosition() == 0) {
+            return new TokenCheck.Reached();
+        }
+        if (token.getEpoch() > applied.getEpoch()) {
+            return new TokenCheck.NotReached();
+        }
+        Ledger ledger = ledgers.get(token.getEpoch());
+        if (ledger != null && token.getPosition() <= ledger.getEndPosition()) {
+            return new TokenCheck.Invalid();
+        }
+        if (token.getEpoch() == applied.getEpoch()) {
+            return token.getPosition() <= applied.getPosition()
+                    ? new TokenCheck.Reached()
+                    : new TokenCheck.NotReached();
+        }
+        Collection<Ledger> successors = ledgers.tailMap(token.getEpoch(), false).values();
+        if (ledger != null
+                && token.getPosition() <= successors.iterator().next().getEndPosition()) {
+            return new TokenCheck.Reached();
+        }
+        return successors.stream()
+                .filter(Ledger::isForced)
+                .findFirst()
+                .<TokenCheck>map(forced -> new TokenCheck.Lost(forced.getEpoch()))
+                .orElseGet(TokenCheck.Invalid::new);
+    }
+
+    /** Returns whether the bank may have paid {@code idempotencyKey} in an unknown range, without a readable receipt. */
+    public boolean isWithheld(String idempotencyKey) {
+        return withheldKeys.contains(idempotencyKey);
+    }
+
+    void withholdKey(Ledger forced, String idempotencyKey) {
+        if (withheldKeys.add(idempotencyKey)) {
+            getForUpdate(forced.getEpoch()).row.addWithheldKeys(idempotencyKey);
+        }
+    }
+
+    /** Returns whether the bank may have paid a replacement of any payout of {@code accountId} in an unknown range. */
+    boolean isAccountWithheld(String accountId) {
+        return !withheldAccountIds.isEmpty() && withheldAccountIds.contains(accountId);
+    }
+
+    void withholdAccount(Ledger forced, String accountId) {
+        if (!forced.row.getWithheldAccountIdsList().contains(accountId)) {
+            getForUpdate(forced.getEpoch()).row.addWithheldAccountIds(accountId);
+            withheldAccountIds.add(accountId);
+        }
+    }
+
+    /** Removes {@code accountIds} from {@code forced}. Another ledger may still withhold them. */
+    void releaseAccounts(Ledger forced, List<String> accountIds) {
+        List<String> remaining = new ArrayList<>(forced.row.getWithheldAccountIdsList());
+        remaining.removeAll(new HashSet<>(accountIds));
+        getForUpdate(forced.getEpoch()).row.clearWithheldAccountIds().addAllWithheldAccountIds(remaining);
+        indexWithheldAccounts();
+    }
+
+    private void indexWithheldAccounts() {
+        withheldAccountIds.clear();
+        ledgers.values().forEach(ledger -> withheldAccountIds.addAll(ledger.row.getWithheldAccountIdsList()));
+    }
+
+    void add(StoredLedger stored) {
+        Ledger ledger = new Ledger(stored);
+        ledgers.put(ledger.getEpoch(), ledger);
+        openLedgers.add(ledger);
+        changedEpochs.add(ledger.getEpoch());
+    }
+
+    /** Returns the ledger of {@code epoch}, and marks it as changed. */
+    Ledger getForUpdate(long epoch) {
+        if (lastUpdated == null || lastUpdated.getEpoch() != epoch) {
+            changedEpochs.add(epoch);
+            lastUpdated = requireNonNull(ledgers.get(epoch), "The log names a ledger that no epoch start opened");
+        }
+        return lastUpdated;
+    }
+
+    /** Signs off {@code ledger} and freezes its totals, unless something blocks that. */
+    void signOff(Ledger ledger, long timestampMs, @Nullable Attribution operator) {
+        if (ledger.isSignedOff() || !ledger.getSignOffBlockers().isEmpty()) {
+            return;
+        }
+        ledger.row.setSignedOffAtMs(timestampMs).addAllSignedOffTotals(ledger.totals.toTotals());
+        if (operator != null) {
+            ledger.row.setSignedOffBy(operator);
+        }
+        openLedgers.remove(ledger);
+    }
+
+    void writeChanges() {
+        changedEpochs.forEach(
+                epoch -> table.put(epoch, requireNonNull(ledgers.get(epoch)).toStored()));
+        changedEpochs.clear();
+        lastUpdated = null;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.List;
+
+/** Applies the records that move a payout toward the bank: batches, outcomes, receipts and resolutions. */
+final class OutboxTransitions {
+    private final ShardState state;
+    private final PayoutUpdater updater;
+
+    OutboxTransitions(ShardState state, PayoutUpdater updater) {
+        this.state = state;
+        this.updater = updater;
+    }
+
+    /** Admits only the members that are sendable now, because earlier records may have overtaken the primary's choice. */
+    void applyBatch(OutboxBatch batch, RecordStamp stamp) {
+        if (!state.isOutboxOpen()) {
+            return;
+        }
+        OutboxBatch.Builder admitted = batch.toBuilder().clearIdempotencyKeys();
+        for (String key : batch.getIdempotencyKeysList()) {
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
+            if (!PayoutRules.isSendable(payout)) {
+                continue;
+            }
+            if (state.ledgers.isAccountWithheld(payout.getEvidence().getAccountId())) {
+                withholdContradicted(key, stamp);
+            } else {
+                updater.setBatchPosition(payout, stamp.position(), stamp);
+                admitted.addIdempotencyKeys(key);
+            }
+        }
+        if (admitted.getIdempotencyKeysCount() > 0) {
+            StoredBatch stored = StoredBatch.newBuilder().setBatch(admitted).build();
+            state.openBatches.put(stamp.position(), stored);
+            state.tables.batches.insert(stamp.position(), stored);
+        }
+    }
+
+    void applyOutcome(BatchOutcome outcome, RecordStamp stamp) {
+        outcome.getReceiptsList().forEach(receipt -> applyReceipt(receipt, stamp));
+        long batchPosition = outcome.getBatchPosition();
+        switch (outcome.getDisposition()) {
+            case RECEIPTS_ONLY -> {}
+            case ABANDONED -> closeBatch(batchPosition).forEach(key -> releaseMember(key, batchPosition, stamp));
+            case CLOSED -> closeBatch(batchPosition).forEach(key -> markUncertain(key, stamp));
+            case OVERDUE -> markOverdue(batchPosition, stamp);
+            case PROVEN_UNSENT -> outcome.getUnsentKeysList().forEach(key -> releaseMember(key, batchPosition, stamp));
+            case UNRECOGNIZED ->
+                throw new IllegalStateException("Unknown disposition=" + outcome.getDispositionValue());
+        }
+    }
+
+    /** Removes an open batch, and returns its members. A second final outcome finds none. */
+    private List<String> closeBatch(long batchPosition) {
+        StoredBatch batch = state.openBatches.remove(batchPosition);
+        if (batch == null) {
+            return List.of();
+        }
+        state.tables.batches.delete(batchPosition);
+        return batch.getBatch().getIdempotencyKeysList();
+    }
+
+    private void markOverdue(long batchPosition, RecordStamp stamp) {
+        StoredBatch batch = state.openBatches.get(batchPosition);
+        if (batch != null) {
+            StoredBatch overdue = batch.toBuilder().setOverdue(true).build();
+            state.openBatches.put(batchPosition, overdue);
+            state.tables.batches.put(batchPosition, overdue);
+            batch.getBatch().getIdempotencyKeysList().forEach(key -> markUncertain(key, stamp));
+        }
+    }
+
+    private void markUncertain(String key, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
+        if (payout.getState() == PayoutState.PENDING) {
+            updater.update(payout, stamp, row -> row.setState(PayoutState.UNCERTAIN));
+        }
+    }
+
+    /** Takes a payout out of every batch permanently, because a source reports an arrival that the log cannot explain. */
+    void withholdContradicted(String key, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(key);
+        if (payout != null
+                && (payout.getState() == PayoutState.PENDING || payout.getState() == PayoutState.UNCERTAIN)) {
+            updater.update(
+                    payout, stamp, row -> row.setState(PayoutState.UNCERTAIN).setBatchPosition(0));
+        }
+    }
+
+    /** Returns a payout that {@code batchPosition} never sent to the outbox. */
+    private void releaseMember(String key, long batchPosition, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
+        if (payout.getBatchPosition() != batchPosition || !payout.getReceiptId().isEmpty()) {
+            return;
+        }
+        if (payout.getState() == PayoutState.CANCELLED
+                || payout.getState() == PayoutState.PAID
+                || payout.getState() == PayoutState.DECLINED) {
+            updater.setBatchPosition(payout, 0, stamp);
+            return;
+        }
+        PayoutState next = state.replacesPaidPayout(payout.getEvidence()) ? PayoutState.CANCELLED : PayoutState.PENDING;
+        if (next == payout.getState()) {
+            updater.setBatchPosition(payout, 0, stamp);
+        } else {
+            updater.update(payout, stamp, row -> row.setState(next).setBatchPosition(0));
+        }
+    }
+
+    private void applyReceipt(Receipt receipt, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
+        if (!payout.getReceiptId().isEmpty()) {
+            return;
+        }
+        PayoutState result = receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID;
+        boolean isFinal = payout.getState() == PayoutState.PAID || payout.getState() == PayoutState.DECLINED;
+        boolean isLate = payout.hasResolvedBy() && payout.getState() != result;
+        updater.update(
+                payout,
+                stamp,
+                row -> row.setState(isFinal ? payout.getState() : result)
+                        .setReceiptId(receipt.getReceiptId())
+                        .setLateReceipt(isLate));
+        if (result == PayoutState.PAID) {
+            cancelUnsentReplacement(payout, stamp);
+        }
+    }
+
+    /** Stops the newest payout in the chain of replacements of {@code original}, which turned out to be paid. */
+    private void cancelUnsentReplacement(StoredPayoutOrBuilder original, RecordStamp stamp) {
+        StoredPayoutOrBuilder replacement = original;
+        while (!replacement.getReplacedBy().isEmpty()) {
+            replacement = state.getPayoutView(replacement.getReplacedBy());
+            if (PayoutRules.isProvenUnsent(replacement)) {
+                updater.update(replacement, stamp, row -> row.setState(PayoutState.CANCELLED));
+            }
+        }
+    }
+
+    void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
+        if (payout.getVersion() == resolution.getExpectedVersion() && PayoutRules.isResolvable(payout)) {
+            updater.update(
+                    payout,
+                    stamp,
+                    row -> row.setState(resolution.getState())
+                            .setResolvedBy(operator)
+                            .setBankConfirmation(resolution.getBankConfirmation()));
+        }
+    }
+}

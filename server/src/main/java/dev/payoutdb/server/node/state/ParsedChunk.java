@@ -1,0 +1,46 @@
+package dev.payoutdb.server.node.state;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.RecordList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A chunk with its records and bodies. */
+record ParsedChunk(LogChunk chunk, List<LogRecord> records, List<ByteString> bodies) {
+    static ParsedChunk parse(LogChunk chunk) {
+        return new ParsedChunk(
+                chunk,
+                Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList(),
+                Protos.parse(BodyList.parser(), chunk.getBodies()).getBodiesList());
+    }
+
+    /** Adds the payouts and accounts that applying the chunk reads, apart from those of rare records. */
+    void collectRowKeys(Set<String> createdKeys, List<String> payoutKeys, List<String> accountIds) {
+        Consumer<String> addPayoutKey = key -> {
+            if (!createdKeys.contains(key)) {
+                payoutKeys.add(key);
+            }
+        };
+        for (LogRecord record : records) {
+            switch (record.getKindCase()) {
+                case PAYOUT -> {
+                    createdKeys.add(record.getPayout().getIdempotencyKey());
+                    accountIds.add(record.getPayout().getAccountId());
+                }
+                case BATCH -> record.getBatch().getIdempotencyKeysList().forEach(addPayoutKey);
+                case OUTCOME ->
+                    record.getOutcome()
+                            .getReceiptsList()
+                            .forEach(receipt -> addPayoutKey.accept(receipt.getIdempotencyKey()));
+                case RECOVERED_BODY ->
+                    addPayoutKey.accept(record.getRecoveredBody().getIdempotencyKey());
+                default -> {}
+            }
+        }
+    }
+}

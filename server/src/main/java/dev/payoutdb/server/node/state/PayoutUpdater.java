@@ -1,0 +1,158 @@
+package dev.payoutdb.server.node.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The one path by which a payout's row changes. It keeps the account, the ledgers and the indexes in step. */
+final class PayoutUpdater {
+
+    /** The properties of a row on which the indexes, the counters and the totals depend. */
+    private record Summary(
+            PayoutState state,
+            GapStatus gapStatus,
+            int ledgerCount,
+            int bodyBytes,
+            boolean isAwaitingReceipt,
+            boolean isOpenUnresolved,
+            boolean hasLateReceipt) {
+        static final Summary ABSENT = create(StoredPayout.getDefaultInstance());
+
+        static Summary create(StoredPayoutOrBuilder payout) {
+            return new Summary(
+                    payout.getState(),
+                    payout.getGapStatus(),
+                    payout.getLedgersCount(),
+                    payout.getBody().size(),
+                    PayoutRules.isAwaitingReceipt(payout),
+                    payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy(),
+                    payout.getLateReceipt());
+        }
+    }
+
+    private final ShardState state;
+    private final List<PayoutEvidence> finishedPayouts = new ArrayList<>();
+
+    PayoutUpdater(ShardState state) {
+        this.state = state;
+    }
+
+    void insert(StoredPayout.Builder payout, RecordStamp stamp) {
+        StateTables tables = state.tables;
+        PayoutEvidence evidence = payout.getEvidence();
+        Account account = tables.accounts.findForUpdate(evidence.getAccountId());
+        if (account == null) {
+            account = tables.accounts.add(evidence.getAccountId(), new Account(StoredAccount.getDefaultInstance()));
+        }
+        payout.setCommitEpoch(stamp.epoch())
+                .setCommitPosition(stamp.position())
+                .setCreatedAtMs(stamp.timestampMs())
+                .setPreviousKey(account.getNewestKey());
+        setVersion(payout, stamp);
+        account.addPayout(evidence, payout.getState(), stamp);
+        tables.payouts.add(evidence.getIdempotencyKey(), payout);
+        tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
+        tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
+        updateAggregates(Summary.ABSENT, payout, stamp);
+    }
+
+    /** Applies {@code change} to fields that clients see, which gives the payout and its account a new version. */
+    void update(StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
+        StoredPayout.Builder payout = openForUpdate(current);
+        Summary before = Summary.create(payout);
+        change.accept(payout);
+        setVersion(payout, stamp);
+
+        PayoutEvidence evidence = payout.getEvidence();
+        requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
+                .movePayout(evidence, before.state(), payout.getState(), stamp);
+        state.tables.payouts.addDirtyBytes(Math.max(0, payout.getBody().size() - before.bodyBytes()));
+        updateAggregates(before, payout, stamp);
+        // A payout of a gap is about to change again, even if it has its receipt.
+        if (!payout.getReceiptId().isEmpty() && !payout.getBody().isEmpty() && payout.getLedgersCount() == 0) {
+            finishedPayouts.add(evidence);
+        }
+    }
+
+    /** Packs the rows that are unlikely to change again. The caller must hold no mutable row. */
+    void packFinishedPayouts() {
+        for (PayoutEvidence evidence : finishedPayouts) {
+            state.tables.payouts.pack(evidence.getIdempotencyKey());
+            state.tables.accounts.pack(evidence.getAccountId());
+        }
+        finishedPayouts.clear();
+    }
+
+    /** Moves a payout into a batch, or out of one with {@code batchPosition} 0. Clients see no change. */
+    void setBatchPosition(StoredPayoutOrBuilder current, long batchPosition, RecordStamp stamp) {
+        StoredPayout.Builder payout = openForUpdate(current);
+        Summary before = Summary.create(payout);
+        updateAggregates(before, payout.setBatchPosition(batchPosition), stamp);
+    }
+
+    /** Returns the mutable row of {@code current}, which must be the payout's present row. */
+    private StoredPayout.Builder openForUpdate(StoredPayoutOrBuilder current) {
+        return current instanceof StoredPayout clean
+                ? state.tables.payouts.add(clean.getEvidence().getIdempotencyKey(), clean.toBuilder())
+                : (StoredPayout.Builder) current;
+    }
+
+    private static void setVersion(StoredPayout.Builder payout, RecordStamp stamp) {
+        payout.setVersionEpoch(stamp.epoch())
+                .setVersion(stamp.position())
+                .setUpdatedAtMs(Math.max(payout.getUpdatedAtMs(), stamp.timestampMs()));
+    }
+
+    private void updateAggregates(Summary before, StoredPayout.Builder payout, RecordStamp stamp) {
+        Summary after = Summary.create(payout);
+        for (int index = 0; index < after.ledgerCount(); index++) {
+            TotalSet totals =
+                    state.ledgers.getForUpdate(payout.getLedgers(index).getLedgerEpoch()).totals;
+            if (index < before.ledgerCount()) {
+                totals.add(payout.getEvidence(), before.state(), before.gapStatus(), -1);
+            }
+            totals.add(payout.getEvidence(), after.state(), after.gapStatus(), 1);
+        }
+        StateTables tables = state.tables;
+        int pendingChange =
+                computeCountChange(before.state() == PayoutState.PENDING, after.state() == PayoutState.PENDING);
+        updateIndex(tables.pending, pendingChange, payout);
+        updateIndex(
+                tables.awaitingReceipt,
+                computeCountChange(before.isAwaitingReceipt(), after.isAwaitingReceipt()),
+                payout);
+        StateHeader.Builder header = tables.header;
+        header.setPendingCount(header.getPendingCount() + pendingChange);
+        header.setUncertainCount(header.getUncertainCount()
+                + computeCountChange(before.state() == PayoutState.UNCERTAIN, after.state() == PayoutState.UNCERTAIN));
+        header.setUnresolvedCount(
+                header.getUnresolvedCount() + computeCountChange(before.isOpenUnresolved(), after.isOpenUnresolved()));
+        header.setLateReceiptCount(
+                header.getLateReceiptCount() + computeCountChange(before.hasLateReceipt(), after.hasLateReceipt()));
+        for (StateListener listener : state.getListeners()) {
+            listener.onPayoutChanged(payout, stamp.position());
+        }
+    }
+
+    /** Returns 1 if a condition became true, -1 if it became false, and otherwise 0. */
+    private static int computeCountChange(boolean before, boolean after) {
+        return Boolean.compare(after, before);
+    }
+
+    private static void updateIndex(KeyIndex index, int change, StoredPayoutOrBuilder payout) {
+        if (change > 0) {
+            index.insert(payout.getCommitPosition(), payout.getEvidence().getIdempotencyKey());
+        } else if (change < 0) {
+            index.delete(payout.getCommitPosition());
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Rows that other threads read from the store, so that the event loop finds them in memory until {@link #release}. */
+public final class ReadAhead {
+    private final List<RowTable<?, ?>.Load> loads = new ArrayList<>(2);
+    private boolean released;
+
+    /** Runs {@code task} with the payouts of {@code payoutKeys} in memory, at once if they already are. */
+    public static void runWithPayouts(EventLoop loop, ShardState state, List<String> payoutKeys, Runnable task) {
+        ReadAhead rows = new ReadAhead();
+        rows.start(loop, state.tables.payouts, payoutKeys, _ -> {
+            task.run();
+            rows.release();
+        });
+    }
+
+    /** Reads the payouts of {@code payoutKeys}, their accounts and those of {@code accountIds}. */
+    void readForUpdate(
+            EventLoop loop, StateTables tables, List<String> payoutKeys, List<String> accountIds, Runnable onLoaded) {
+        start(loop, tables.payouts, payoutKeys, payouts -> {
+            if (released) {
+                return;
+            }
+            List<String> allAccountIds = new ArrayList<>(accountIds);
+            payouts.forEach(payout -> allAccountIds.add(payout.getEvidence().getAccountId()));
+            start(loop, tables.accounts, allAccountIds, _ -> onLoaded.run());
+        });
+    }
+
+    /** Reads the claims of {@code claimKeys} and the payouts of {@code payoutKeys}. */
+    void readForQueries(
+            EventLoop loop, StateTables tables, List<String> claimKeys, List<String> payoutKeys, Runnable onLoaded) {
+        start(loop, tables.claims, claimKeys, _ -> start(loop, tables.payouts, payoutKeys, _ -> onLoaded.run()));
+    }
+
+    private <M, I> void start(EventLoop loop, RowTable<M, I> table, List<String> keys, Consumer<List<I>> onLoaded) {
+        RowTable<M, I>.Load load = table.createLoad(keys);
+        loads.add(load);
+        load.start(loop, onLoaded);
+    }
+
+    void release() {
+        released = true;
+        loads.forEach(RowTable.Load::release);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.payoutdb.server.node.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ClaimFence;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Iterator;
+import java.util.function.Supplier;
+
+/**
+ * Applies committed chunks to the state. The result depends on the evidence alone, apart from the bytes of bodies, so
+ * a node that copied a gap agrees with one that had the original records.
+ */
+final class RecordApplier {
+    private final ShardState state;
+    private final PayoutUpdater updater;
+    private final OutboxTransitions outbox;
+    private final LedgerTransitions ledgers;
+
+    RecordApplier(ShardState state) {
+        this.state = state;
+        updater = new PayoutUpdater(state);
+        outbox = new OutboxTransitions(state, updater);
+        ledgers = new LedgerTransitions(state, updater, outbox);
+    }
+
+    /** Applies a chunk. Returns false if it is an epoch start with work left, which must be applied again. */
+    boolean applyChunk(ParsedChunk parsed) {
+        LogChunk chunk = parsed.chunk();
+        StateHeader.Builder header = state.tables.header;
+        checkState(
+                chunk.getFirstPosition() == header.getApplied().getPosition() + 1,
+                "first_position=%s does not follow applied position=%s",
+                chunk.getFirstPosition(),
+                header.getApplied().getPosition());
+        if (chunk.getBodiesMissing() && header.getFirstBodilessPosition() == 0) {
+            header.setFirstBodilessPosition(chunk.getFirstPosition());
+        }
+        Iterator<ByteString> storedBodies = parsed.bodies().iterator();
+        Supplier<ByteString> bodies = chunk.getBodiesMissing() ? () -> ByteString.EMPTY : storedBodies::next;
+        long position = chunk.getFirstPosition();
+        for (LogRecord record : parsed.records()) {
+            RecordStamp stamp = new RecordStamp(chunk.getEpoch(), position++, chunk.getTimestampMs());
+            switch (record.getKindCase()) {
+                case CLAIM -> applyClaim(record.getClaim(), stamp);
+                case PAYOUT -> applyPayout(record.getPayout(), bodies.get(), stamp);
+                case BATCH -> outbox.applyBatch(record.getBatch(), stamp);
+                case OUTCOME -> outbox.applyOutcome(record.getOutcome(), stamp);
+                case EPOCH_START -> {
+                    // An epoch start is alone in its chunk, so repeating the chunk repeats nothing else.
+                    if (!ledgers.applyEpochStart(record.getEpochStart(), stamp)) {
+                        return false;
+                    }
+                }
+                case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
+                case LEDGER_UPDATE -> ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
+                case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);
+                case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
+                case KIND_NOT_SET ->
+                    throw new IllegalStateException(
+                            "The record at position=%d is from a newer release".formatted(stamp.position()));
+            }
+        }
+        updater.packFinishedPayouts();
+        header.setApplied(Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
+        return true;
+    }
+
+    /** The primary appends a claim or a payout only for a key that has none, so neither is looked up here. */
+    private void applyClaim(KeyClaim claim, RecordStamp stamp) {
+        state.tables.claims.add(claim.getIdempotencyKey(), claim.getAccountId());
+        state.tables.claims.pack(claim.getIdempotencyKey());
+        for (StateListener listener : state.getListeners()) {
+            listener.onClaimAdded(claim.getIdempotencyKey(), stamp.position());
+        }
+    }
+
+    private void applyPayout(PayoutEvidence evidence, ByteString body, RecordStamp stamp) {
+        StoredPayout.Builder payout =
+                StoredPayout.newBuilder().setEvidence(evidence).setBody(body).setState(PayoutState.PENDING);
+        if (state.ledgers.isWithheld(evidence.getIdempotencyKey())) {
+            payout.setState(PayoutState.UNCERTAIN);
+        }
+        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
+        if (original != null) {
+            updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
+            if (state.replacesPaidPayout(evidence)) {
+                // A late receipt overtook the replacement.
+                payout.setState(PayoutState.CANCELLED);
+            }
+        }
+        if (evidence.getForcedLedgerEpoch() != 0) {
+            // Its receipt follows in the next record. Until then it must not look unsent.
+            ledgers.addForcedEntry(payout.setState(PayoutState.UNCERTAIN), stamp);
+        }
+        updater.insert(payout, stamp);
+    }
+
+    private void applyOperatorAction(OperatorAction action, RecordStamp stamp) {
+        state.tables.actions.put(
+                stamp.position(),
+                StoredOperatorAction.newBuilder()
+                        .setAction(action)
+                        .setPosition(stamp.position())
+                        .setTimestampMs(stamp.timestampMs())
+                        .build());
+        Attribution operator = action.getAttribution();
+        switch (action.getActionCase()) {
+            case RESOLVE -> outbox.applyResolution(action.getResolve(), operator, stamp);
+            case SET_OUTBOX_PAUSED -> {
+                state.tables.header.setOutboxPaused(action.getSetOutboxPaused());
+                if (action.getSetOutboxPaused()) {
+                    state.tables.header.setLastPause(Protos.createPoint(stamp.epoch(), stamp.position()));
+                }
+            }
+            case SIGN_OFF_LEDGER_EPOCH ->
+                state.ledgers.signOff(
+                        state.ledgers.getForUpdate(action.getSignOffLedgerEpoch()), stamp.timestampMs(), operator);
+            case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> ledgers.applySettlement(action, stamp);
+            case CONFIRM_FENCE_LEDGER_EPOCH -> {
+                Ledger ledger = state.ledgers.getForUpdate(action.getConfirmFenceLedgerEpoch());
+                if (!ledger.isFenceConfirmed()) {
+                    ledger.row.setFenceConfirmedBy(operator);
+                }
+            }
+            case ACTION_NOT_SET ->
+                throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
+        }
+    }
+
+    private void applyClaimFence(ClaimFence fence) {
+        StateHeader.Builder header = state.tables.header;
+        header.putMinimumClaimEpochs(
+                fence.getClaimShard(),
+                Math.max(fence.getMinimumEpoch(), header.getMinimumClaimEpochsOrDefault(fence.getClaimShard(), 0)));
+    }
+}

@@ -1,0 +1,256 @@
+package dev.payoutdb.server.node.state;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows by string key, which are never deleted. A row of the open generation has the mutable type {@code M}, so that
+ * changing it again costs a few field writes, until it is packed. Every other row has the immutable type {@code I}.
+ */
+final class RowTable<M, I> implements WriteBackTable {
+
+    /** Converts between a row's three forms, and estimates the heap that its mutable form takes. */
+    record Codec<M, I>(
+            Function<M, I> freezer,
+            Function<I, M> thawer,
+            Function<I, byte[]> encoder,
+            Function<byte[], I> decoder,
+            ToIntFunction<M> weigher) {}
+
+    /** A row that is being read ahead. {@code row} stays null if the store has none. */
+    private static final class Slot<I> {
+        boolean isLoaded;
+
+        @Nullable
+        I row;
+    }
+
+    /** A read of rows from the store, ahead of their use. */
+    final class Load {
+        private final List<String> keys = new ArrayList<>();
+        private final List<Slot<I>> slots = new ArrayList<>();
+
+        /** Reads the rows on another thread, if there are any, and then runs {@code onLoaded} with those that exist. */
+        void start(EventLoop loop, Consumer<List<I>> onLoaded) {
+            List<I> rows = new ArrayList<>();
+            if (keys.isEmpty()) {
+                onLoaded.accept(rows);
+                return;
+            }
+            loop.executeBlocking(() -> read(rows), () -> {
+                slots.forEach(slot -> slot.isLoaded = true);
+                onLoaded.accept(rows);
+            });
+        }
+
+        private void read(List<I> rows) {
+            for (int index = 0; index < keys.size(); index++) {
+                I row = decodeRow(store.get(encodeKey(keys.get(index))));
+                if (row != null) {
+                    slots.get(index).row = row;
+                    rows.add(row);
+                }
+            }
+        }
+
+        /** Frees the rows that were not changed. */
+        void release() {
+            for (int index = 0; index < keys.size() && !readAhead.isEmpty(); index++) {
+                readAhead.remove(keys.get(index), slots.get(index));
+            }
+        }
+    }
+
+    private static final int SAMPLE_INTERVAL = 16;
+    /** The heap that a packed row takes beside its bytes: its index slots and the spare capacity. */
+    private static final int PACKED_ROW_OVERHEAD_BYTES = 80;
+
+    private final KeyValueStore store;
+    private final char prefix;
+    private final Codec<M, I> codec;
+
+    /** Has only keys that neither generation has, so that the store's row is current. A change removes its key. */
+    private final Map<String, Slot<I>> readAhead = new HashMap<>();
+
+    // The open generation and then the frozen one. The first of these four that has a key has its current row.
+    private Map<String, M> dirty = new HashMap<>();
+    private PackedRows packed = new PackedRows();
+    private Map<String, I> frozen = new HashMap<>();
+    private PackedRows frozenPacked = new PackedRows();
+
+    private long dirtyBytes;
+    private long missCount;
+
+    RowTable(KeyValueStore store, char prefix, Codec<M, I> codec) {
+        this.store = store;
+        this.prefix = prefix;
+        this.codec = codec;
+    }
+
+    @Nullable
+    I find(String key) {
+        M row = dirty.get(key);
+        return row == null ? findClean(key) : codec.freezer().apply(row);
+    }
+
+    @Nullable
+    M findDirty(String key) {
+        return dirty.get(key);
+    }
+
+    /** Returns a row that has no mutable form. */
+    @Nullable
+    I findClean(String key) {
+        byte[] encodedKey = encodeKey(key);
+        I row = decodeRow(packed.get(encodedKey));
+        if (row == null) {
+            row = frozen.get(key);
+        }
+        if (row == null) {
+            row = decodeRow(frozenPacked.get(encodedKey));
+        }
+        if (row != null) {
+            return row;
+        }
+        Slot<I> slot = readAhead.get(key);
+        if (slot != null && slot.isLoaded) {
+            return slot.row;
+        }
+        missCount++;
+        return decodeRow(store.get(encodedKey));
+    }
+
+    /** Returns how often the event loop has had to read the store. */
+    long getMissCount() {
+        return missCount;
+    }
+
+    private @Nullable I decodeRow(byte @Nullable [] encoded) {
+        return encoded == null ? null : codec.decoder().apply(encoded);
+    }
+
+    /** Returns the row of {@code key} for changing. */
+    @Nullable
+    M findForUpdate(String key) {
+        M row = dirty.get(key);
+        if (row != null) {
+            return row;
+        }
+        I clean = findClean(key);
+        return clean == null ? null : add(key, codec.thawer().apply(clean));
+    }
+
+    /** Adds a row that has no mutable form yet, and returns it. */
+    M add(String key, M row) {
+        dirty.put(key, row);
+        readAhead.remove(key);
+        dirtyBytes += codec.weigher().applyAsInt(row);
+        return row;
+    }
+
+    /** Encodes the mutable row of {@code key}, if there is one. Later changes of that object would be lost. */
+    void pack(String key) {
+        M row = dirty.remove(key);
+        if (row != null) {
+            byte[] encodedKey = encodeKey(key);
+            byte[] encoded = codec.encoder().apply(codec.freezer().apply(row));
+            packed.put(encodedKey, encoded);
+            dirtyBytes += PACKED_ROW_OVERHEAD_BYTES
+                    + encodedKey.length
+                    + encoded.length
+                    - codec.weigher().applyAsInt(row);
+        }
+    }
+
+    private boolean isInMemory(String key) {
+        if (dirty.containsKey(key) || frozen.containsKey(key)) {
+            return true;
+        }
+        if (packed.isEmpty() && frozenPacked.isEmpty()) {
+            return false;
+        }
+        byte[] encodedKey = encodeKey(key);
+        return packed.contains(encodedKey) || frozenPacked.contains(encodedKey);
+    }
+
+    /** Prepares a read of those of {@code keys} that are not in memory, or of none if a sample has no such key. */
+    Load createLoad(List<String> keys) {
+        Load load = new Load();
+        int sampleIndex = 0;
+        while (sampleIndex < keys.size() && isInMemory(keys.get(sampleIndex))) {
+            sampleIndex += SAMPLE_INTERVAL;
+        }
+        if (sampleIndex >= keys.size()) {
+            return load;
+        }
+        for (String key : keys) {
+            if (!isInMemory(key)) {
+                Slot<I> slot = new Slot<>();
+                if (readAhead.putIfAbsent(key, slot) == null) {
+                    load.keys.add(key);
+                    load.slots.add(slot);
+                }
+            }
+        }
+        return load;
+    }
+
+    /** Accounts for a row of the open generation that has grown. */
+    void addDirtyBytes(int byteCount) {
+        dirtyBytes += byteCount;
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        return dirtyBytes;
+    }
+
+    @Override
+    public Iterable<Mutation> freezeGeneration() {
+        Map<String, I> generation = HashMap.newHashMap(dirty.size());
+        dirty.forEach((key, row) -> generation.put(key, codec.freezer().apply(row)));
+        PackedRows packedGeneration = packed;
+        if (!packedGeneration.isEmpty()) {
+            dirty.keySet().forEach(key -> packedGeneration.remove(encodeKey(key)));
+        }
+        dirty = new HashMap<>();
+        packed = frozenPacked;
+        packed.clear();
+        frozen = generation;
+        frozenPacked = packedGeneration;
+        dirtyBytes = 0;
+        // The memtable resumes each insertion from the previous one, so sorted keys avoid most of its cache misses.
+        return Iterables.concat(packedGeneration::iterateInKeyOrder, () -> iterateInKeyOrder(generation));
+    }
+
+    private Iterator<Mutation> iterateInKeyOrder(Map<String, I> generation) {
+        List<Map.Entry<String, I>> rows = new ArrayList<>(generation.entrySet());
+        rows.sort(Map.Entry.comparingByKey());
+        return Iterators.transform(
+                rows.iterator(),
+                row -> new Mutation(encodeKey(row.getKey()), codec.encoder().apply(row.getValue())));
+    }
+
+    @Override
+    public void dropFrozenGeneration() {
+        frozen = new HashMap<>();
+        frozenPacked = new PackedRows();
+    }
+
+    private byte[] encodeKey(String key) {
+        return (prefix + key).getBytes(StandardCharsets.UTF_8);
+    }
+}

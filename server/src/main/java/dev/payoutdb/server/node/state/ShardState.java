@@ -1,0 +1,243 @@
+package dev.payoutdb.server.node.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StateHeaderOrBuilder;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.storage.kv.CachingKeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The applied state of one shard. Everything outside this package only reads it. */
+public final class ShardState implements StateView {
+    private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
+    /** Holds about 500,000 accounts with short IDs. */
+    private static final int ACCOUNT_CACHE_BYTES = 32 << 20;
+
+    private final KeyValueStore store;
+    private final String clusterId;
+    private final int shard;
+    private final List<StateListener> listeners = new ArrayList<>();
+    private boolean reloading;
+
+    StateTables tables;
+    LedgerBook ledgers;
+    NavigableMap<Long, StoredBatch> openBatches;
+
+    public ShardState(KeyValueStore store, String clusterId, int shard) {
+        this.store = store;
+        this.clusterId = clusterId;
+        this.shard = shard;
+        if (store.get(StateTables.HEADER_KEY) == null
+                && !store.scan(new byte[0], StateTables.HEADER_KEY, 1).isEmpty()) {
+            // Releases up to 0.2.0 loaded a snapshot in place, and a crash interrupted one.
+            store.installStaged(false);
+        }
+        load();
+    }
+
+    /** Returns {@code store} with a cache of the account rows, one of which every node reads for each payout. */
+    public static KeyValueStore addAccountCache(KeyValueStore store) {
+        return new CachingKeyValueStore(store, (byte) StateTables.ACCOUNT_PREFIX, ACCOUNT_CACHE_BYTES);
+    }
+
+    /** Returns whether {@code key} is that of the header, which sorts after every other row of the store. */
+    public static boolean isHeaderKey(byte[] key) {
+        return Arrays.equals(key, StateTables.HEADER_KEY);
+    }
+
+    /** Returns the last applied record that the value of a header row names. */
+    public static LogPoint parseApplied(ByteString header) {
+        return Protos.parse(StateHeader.parser(), header).getApplied();
+    }
+
+    private void load() {
+        tables = new StateTables(store, clusterId, shard);
+        ledgers = new LedgerBook(tables.ledgers);
+        openBatches = tables.batches.scanAll();
+    }
+
+    public void addListener(StateListener listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(StateListener listener) {
+        listeners.remove(listener);
+    }
+
+    List<StateListener> getListeners() {
+        return listeners;
+    }
+
+    /** Stops all use of the store, whose rows a snapshot is about to replace. */
+    void beginReload() {
+        reloading = true;
+        tables.header.clear();
+        List.copyOf(listeners).forEach(StateListener::onReload);
+    }
+
+    /** Reads a second state from the store, which must have every row of this one. Another thread may call this. */
+    ShardState readCopy() {
+        return new ShardState(store, clusterId, shard);
+    }
+
+    /** Continues from {@code copy}, which has applied further records. Listeners learn of none of their changes. */
+    void adopt(ShardState copy) {
+        tables = copy.tables;
+        ledgers = copy.ledgers;
+        openBatches = copy.openBatches;
+    }
+
+    void finishReload() {
+        load();
+        reloading = false;
+    }
+
+    public boolean isReloading() {
+        return reloading;
+    }
+
+    Iterable<Mutation> freezeGeneration() {
+        ledgers.writeChanges();
+        return tables.freezeGeneration();
+    }
+
+    @Override
+    public LogPoint getApplied() {
+        return tables.header.getApplied();
+    }
+
+    @Override
+    public boolean isReadable() {
+        return !reloading && tables.header.getFirstBodilessPosition() == 0 && ledgers.areAllReconciled();
+    }
+
+    @Override
+    public boolean areClaimsComplete() {
+        return !reloading && ledgers.areAllClaimsRebuilt();
+    }
+
+    @Override
+    public TokenCheck checkToken(LogPoint token) {
+        return ledgers.checkToken(token, getApplied());
+    }
+
+    @Override
+    public @Nullable StoredPayout findPayout(String idempotencyKey) {
+        return reloading ? null : tables.payouts.find(idempotencyKey);
+    }
+
+    /** As {@link #findPayout}, without a copy. The next applied record may change the result. */
+    public @Nullable StoredPayoutOrBuilder findPayoutView(String idempotencyKey) {
+        StoredPayout.Builder dirty = tables.payouts.findDirty(idempotencyKey);
+        return dirty == null ? tables.payouts.findClean(idempotencyKey) : dirty;
+    }
+
+    /** As {@link #getPayout}, without a copy. The next applied record may change the result. */
+    public StoredPayoutOrBuilder getPayoutView(String idempotencyKey) {
+        return requireNonNull(findPayoutView(idempotencyKey), MISSING_PAYOUT);
+    }
+
+    /** Returns a payout that an index or a record names. */
+    public StoredPayout getPayout(String idempotencyKey) {
+        return requireNonNull(findPayout(idempotencyKey), MISSING_PAYOUT);
+    }
+
+    @Override
+    public @Nullable StoredAccount findAccount(String accountId) {
+        return reloading ? null : tables.accounts.find(accountId);
+    }
+
+    @Override
+    public @Nullable String findClaim(String idempotencyKey) {
+        return reloading ? null : tables.claims.find(idempotencyKey);
+    }
+
+    @Override
+    public void readAhead(
+            EventLoop loop, List<String> claimKeys, List<String> payoutKeys, Consumer<Runnable> onLoaded) {
+        if (reloading) {
+            onLoaded.accept(() -> {});
+            return;
+        }
+        ReadAhead rows = new ReadAhead();
+        rows.readForQueries(loop, tables, claimKeys, payoutKeys, () -> onLoaded.accept(rows::release));
+    }
+
+    /** Returns the payout that {@code replacement} names in {@code replaces}. */
+    @Nullable
+    StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {
+        return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
+    }
+
+    /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, is paid. */
+    public boolean replacesPaidPayout(PayoutEvidence replacement) {
+        StoredPayoutOrBuilder original = findReplacedPayout(replacement);
+        while (original != null && original.getState() != PayoutState.PAID) {
+            original = findReplacedPayout(original.getEvidence());
+        }
+        return original != null;
+    }
+
+    public LedgerBook getLedgers() {
+        return ledgers;
+    }
+
+    /** Returns the batches without a final outcome, by position. */
+    public NavigableMap<Long, StoredBatch> getOpenBatches() {
+        return Collections.unmodifiableNavigableMap(openBatches);
+    }
+
+    /** Returns whether batches may be sent: every ledger is signed off, and no operator has paused the outbox. */
+    public boolean isOutboxOpen() {
+        return !tables.header.getOutboxPaused() && ledgers.areAllSignedOff();
+    }
+
+    /** Returns the live header, with its counters. */
+    public StateHeaderOrBuilder getHeader() {
+        return tables.header;
+    }
+
+    /** Returns the next payout and recovered-body records of the range, and none only at its end. */
+    public List<IndexEntry> scanPositions(long afterPosition, long endPosition, int limit) {
+        return tables.positions.scan(afterPosition, endPosition, limit);
+    }
+
+    /** Returns the next pending payouts by commit position, and none only at the end. */
+    public List<IndexEntry> scanPending(long afterPosition, int limit) {
+        return tables.pending.scan(afterPosition, limit);
+    }
+
+    /** Returns the next payouts for which a receipt may still appear, and none only at the end. */
+    public List<IndexEntry> scanAwaitingReceipt(long afterPosition, int limit) {
+        return tables.awaitingReceipt.scan(afterPosition, limit);
+    }
+
+    /** Returns the position after which only the newest {@code count} operator actions follow. */
+    public long findStartOfNewestActions(int count) {
+        List<Long> positions = tables.actions.listLastPositions(count + 1);
+        return positions.size() > count ? positions.getLast() : 0;
+    }
+
+    public List<StoredOperatorAction> scanActions(long afterPosition, int limit) {
+        return List.copyOf(tables.actions.scan(afterPosition, limit).values());
+    }
+}

@@ -1,0 +1,293 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the state from the committed log, in slices that leave the event loop responsive, and writes it to the
+ * key-value store in the background. The log is the store's write-ahead log.
+ */
+public final class StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
+
+    /** By default a gap of 50,000 payouts fits one generation, and is reconciled without a read from the store. */
+    private static final int GAP_GENERATION_FACTOR = 3;
+
+    private final Environment environment;
+    private final KeyValueStore store;
+    private final ShardLog log;
+    private final ShardState state;
+
+    private final List<Runnable> idleWaiters = new ArrayList<>();
+    private ApplyPipeline pipeline;
+    private @Nullable Speculation speculation;
+    private boolean holdsGap;
+
+    /** Whether the present gap has outgrown its generation. The rest of it uses ordinary ones, to bound the heap. */
+    private boolean gapSpilled;
+
+    private long writtenPosition;
+    private long flushedPosition;
+    private long lastWriteAtMs;
+    private boolean applyScheduled;
+    private boolean writing;
+    private boolean stopped;
+
+    public StateMachine(Environment environment, int shard, ShardLog log, KeyValueStore store) {
+        this.environment = environment;
+        this.store = store;
+        this.log = log;
+        state = new ShardState(store, environment.getTopology().getClusterId(), shard);
+
+        lastWriteAtMs = environment.loop().monotonicMillis();
+        alignLog();
+    }
+
+    /** Makes the log continue the state. After a crash, either may be the older one. */
+    private void alignLog() {
+        LogPoint applied = state.getApplied();
+        long position = applied.getPosition();
+        if (position < log.getBase().getPosition()
+                || position > log.getEnd().getPosition()
+                || log.getEpochAt(position) != applied.getEpoch()) {
+            LOG.info("The log does not contain applied position={}, and restarts there", position);
+            log.reset(applied);
+        } else if (hasUncommittedBodilessChunk(position)) {
+            // The state may come from the original chunks, whose write the crash lost. No epoch start would then cover
+            // these copies, and a follower that fetched them would never get their bodies.
+            LOG.info("The log lacks bodies up to applied position={}, and is trimmed there", position);
+            log.trimThrough(position);
+        }
+        log.markCommitted(Math.max(log.getCommittedPosition(), position));
+        writtenPosition = position;
+        flushedPosition = position;
+        pipeline = createPipeline();
+    }
+
+    private boolean hasUncommittedBodilessChunk(long endPosition) {
+        long afterPosition = Math.max(log.getBase().getPosition(), log.getCommittedPosition());
+        return LongStream.rangeClosed(afterPosition + 1, endPosition).anyMatch(log::areBodiesMissing);
+    }
+
+    private ApplyPipeline createPipeline() {
+        return new ApplyPipeline(
+                environment,
+                state,
+                (afterPosition, maxBytes) -> afterPosition < log.getCommittedPosition()
+                        ? log.read(afterPosition, log.getCommittedPosition(), maxBytes)
+                        : List.of(),
+                () -> commitThrough(0));
+    }
+
+    public ShardState getState() {
+        return state;
+    }
+
+    /** Records that the log is committed up to {@code position}, and applies it. */
+    public void commitThrough(long position) {
+        if (position > log.getCommittedPosition()) {
+            log.markCommitted(position);
+        }
+        if (!applyScheduled) {
+            applySlice();
+        }
+    }
+
+    private void applySlice() {
+        applyScheduled = false;
+        if (stopped
+                || state.isReloading()
+                || !hasBacklog()
+                || pipeline.isWaiting()
+                || (writing && isGenerationFull())) {
+            return;
+        }
+        // Listeners may commit more, and must not re-enter this method.
+        applyScheduled = true;
+        if (!adoptSpeculation()) {
+            pipeline.applySlice();
+        }
+        if (state.isReadable()) {
+            gapSpilled = false;
+        } else if (!gapSpilled && !writing) {
+            holdsGap = true;
+        }
+        if (isGenerationFull()) {
+            writeGeneration();
+        }
+        List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
+        applyScheduled = hasBacklog();
+        if (applyScheduled) {
+            environment.loop().schedule(0, this::applySlice);
+        }
+    }
+
+    /** Starts a {@link Speculation}, and returns false if the state is too busy for one. */
+    public boolean startSpeculation() {
+        if (stopped || writing || hasBacklog() || !state.isReadable()) {
+            return false;
+        }
+        stopSpeculation();
+        Speculation started = new Speculation(
+                environment,
+                log,
+                state.getApplied(),
+                environment.getSetting(Setting.STATE_GENERATION_BYTES) * GAP_GENERATION_FACTOR);
+        speculation = started;
+        List<ShardState> copy = new ArrayList<>(1);
+        writeGeneration(() -> copy.add(state.readCopy()), () -> {
+            if (speculation == started) {
+                started.start(copy.getFirst());
+            }
+        });
+        return true;
+    }
+
+    /** Offers a chunk that is not known to be committed to the speculation, if there is one. */
+    public void speculate(LogChunk chunk) {
+        if (speculation != null) {
+            speculation.offer(chunk);
+        }
+    }
+
+    public void stopSpeculation() {
+        endSpeculation("discarded");
+    }
+
+    private void endSpeculation(String result) {
+        if (speculation != null) {
+            environment
+                    .metrics()
+                    .counter("payoutdb.node.speculations", "result", result)
+                    .increment();
+            speculation.close();
+            speculation = null;
+        }
+    }
+
+    /** Ends the speculation, because the state is about to advance, and returns whether its copy became the state. */
+    private boolean adoptSpeculation() {
+        Optional<ShardState> copy = speculation == null ? Optional.empty() : speculation.findConfirmedCopy();
+        endSpeculation(copy.isPresent() ? "adopted" : "discarded");
+        if (copy.isPresent()) {
+            state.adopt(copy.get());
+            pipeline = createPipeline();
+        }
+        return copy.isPresent();
+    }
+
+    private boolean hasBacklog() {
+        return state.getApplied().getPosition() < log.getCommittedPosition();
+    }
+
+    private boolean isGenerationFull() {
+        return state.tables.getDirtyBytes()
+                >= environment.getSetting(Setting.STATE_GENERATION_BYTES) * (holdsGap ? GAP_GENERATION_FACTOR : 1);
+    }
+
+    /** Writes the changed rows if they are old enough. During a reconciliation they are about to change again. */
+    public void writeIfDue() {
+        if (!state.isReadable()) {
+            lastWriteAtMs = environment.loop().monotonicMillis();
+            return;
+        }
+        boolean isDue = environment.loop().monotonicMillis() - lastWriteAtMs
+                >= environment.getSetting(Setting.STATE_WRITE_INTERVAL_MS);
+        if (isDue && state.getApplied().getPosition() > writtenPosition) {
+            writeGeneration();
+        }
+    }
+
+    private void writeGeneration() {
+        if (!writing && !stopped) {
+            writeGeneration(() -> {}, () -> {});
+        }
+    }
+
+    /** Writes the changed rows, and then runs {@code afterWrite} on the same thread and {@code onWritten} on the loop. */
+    private void writeGeneration(Runnable afterWrite, Runnable onWritten) {
+        writing = true;
+        boolean isLarge = isGenerationFull() || holdsGap;
+        gapSpilled = !state.isReadable();
+        holdsGap = false;
+        long position = state.getApplied().getPosition();
+        boolean flush = position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
+        Iterable<Mutation> generation = state.freezeGeneration();
+        Runnable write = () -> {
+            store.write(generation);
+            if (flush) {
+                store.flush();
+            }
+            afterWrite.run();
+        };
+        environment.loop().executeBlocking(write, () -> {
+            // A small generation stays as a cache of the rows that are most likely to be read and changed.
+            if (isLarge) {
+                state.tables.dropFrozenGeneration();
+            }
+            onWritten.run();
+            finishWrite(position, flush);
+        });
+    }
+
+    private void finishWrite(long position, boolean flushed) {
+        writing = false;
+        writtenPosition = position;
+        flushedPosition = flushed ? position : flushedPosition;
+        lastWriteAtMs = environment.loop().monotonicMillis();
+        List<Runnable> waiters = List.copyOf(idleWaiters);
+        idleWaiters.clear();
+        waiters.forEach(Runnable::run);
+        commitThrough(0);
+    }
+
+    /** Returns the position up to which the store has the state, although perhaps not durably. */
+    public long getWrittenPosition() {
+        return writtenPosition;
+    }
+
+    /** Discards the log up to {@code position}, as far as the durable state makes it unnecessary. */
+    public void trimLog(long position) {
+        long trimPosition = Math.min(position, flushedPosition);
+        if (trimPosition > log.getBase().getPosition()) {
+            log.trimThrough(trimPosition);
+        }
+    }
+
+    /** Stops applying the log, and runs {@code onIdle} once nothing uses the store, whose rows the caller then replaces. */
+    public void beginReload(Runnable onIdle) {
+        stopSpeculation();
+        pipeline.close();
+        state.beginReload();
+
+        if (writing) {
+            idleWaiters.add(onIdle);
+        } else {
+            onIdle.run();
+        }
+    }
+
+    /** Continues from the rows of the store, which the caller has flushed. */
+    public void finishReload() {
+        state.finishReload();
+        alignLog();
+        List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
+        commitThrough(0);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+}

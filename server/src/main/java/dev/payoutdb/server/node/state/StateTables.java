@@ -1,0 +1,158 @@
+package dev.payoutdb.server.node.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Function;
+
+/** The layout of a shard's state in the key-value store. */
+final class StateTables {
+    static final int FORMAT_VERSION = 1;
+
+    /** Sorts after every table, so that it completes a snapshot. */
+    static final byte[] HEADER_KEY = {'z'};
+
+    static final char ACCOUNT_PREFIX = 'a';
+
+    // Estimates of the heap that a changed row takes, with its key and without a body.
+    private static final int ACCOUNT_BYTES = 200;
+    private static final int CLAIM_BYTES = 150;
+    private static final int PAYOUT_BYTES = 600;
+
+    final RowTable<Account, StoredAccount> accounts;
+    final RowTable<String, String> claims;
+    final RowTable<StoredPayout.Builder, StoredPayout> payouts;
+    final PositionIndex positions;
+
+    /** The keys of pending payouts, by commit position. */
+    final KeyIndex pending;
+
+    /** The keys of payouts for which a receipt may still appear, by commit position. */
+    final KeyIndex awaitingReceipt;
+
+    final PositionTable<StoredBatch> batches;
+    final PositionTable<StoredLedger> ledgers;
+    final PositionTable<StoredOperatorAction> actions;
+    final StateHeader.Builder header;
+
+    private final List<WriteBackTable> tables;
+
+    StateTables(KeyValueStore store, String clusterId, int shard) {
+        accounts = new RowTable<>(
+                store,
+                ACCOUNT_PREFIX,
+                new RowTable.Codec<>(
+                        Account::toStored,
+                        Account::new,
+                        StoredAccount::toByteArray,
+                        bytes -> Protos.parse(StoredAccount.parser(), bytes),
+                        _ -> ACCOUNT_BYTES));
+        batches = new PositionTable<>(
+                store, 'b', StoredBatch::toByteArray, bytes -> Protos.parse(StoredBatch.parser(), bytes));
+        claims = new RowTable<>(
+                store,
+                'c',
+                new RowTable.Codec<>(
+                        Function.identity(),
+                        Function.identity(),
+                        StateTables::encodeString,
+                        StateTables::decodeString,
+                        _ -> CLAIM_BYTES));
+        positions = new PositionIndex(store, 'i');
+        ledgers = new PositionTable<>(
+                store, 'l', StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
+        pending = new KeyIndex(new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString));
+        payouts = new RowTable<>(
+                store,
+                'p',
+                new RowTable.Codec<>(
+                        StoredPayout.Builder::build,
+                        StoredPayout::toBuilder,
+                        StoredPayout::toByteArray,
+                        bytes -> Protos.parse(StoredPayout.parser(), bytes),
+                        payout -> PAYOUT_BYTES
+                                + payout.getBody().size()
+                                + payout.getWithheldBody().size()));
+        awaitingReceipt =
+                new KeyIndex(new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString));
+        actions = new PositionTable<>(
+                store,
+                'x',
+                StoredOperatorAction::toByteArray,
+                bytes -> Protos.parse(StoredOperatorAction.parser(), bytes));
+        tables = List.of(
+                accounts,
+                batches,
+                claims,
+                positions,
+                ledgers,
+                pending.getTable(),
+                payouts,
+                awaitingReceipt.getTable(),
+                actions);
+        header = readHeader(store, clusterId, shard);
+    }
+
+    private static StateHeader.Builder readHeader(KeyValueStore store, String clusterId, int shard) {
+        byte[] stored = store.get(HEADER_KEY);
+        if (stored == null) {
+            return StateHeader.newBuilder()
+                    .setFormatVersion(FORMAT_VERSION)
+                    .setClusterId(clusterId)
+                    .setShard(shard);
+        }
+        StateHeader header = Protos.parse(StateHeader.parser(), stored);
+        checkState(
+                header.getFormatVersion() == FORMAT_VERSION,
+                "The state has format_version=%s, and this release reads %s",
+                header.getFormatVersion(),
+                FORMAT_VERSION);
+        checkState(
+                header.getClusterId().equals(clusterId) && header.getShard() == shard,
+                "The state belongs to cluster_id=%s shard=%s, not to cluster_id=%s shard=%s",
+                header.getClusterId(),
+                header.getShard(),
+                clusterId,
+                shard);
+        return header.toBuilder();
+    }
+
+    long getDirtyBytes() {
+        long byteCount = 0;
+        for (WriteBackTable table : tables) {
+            byteCount += table.getDirtyBytes();
+        }
+        return byteCount;
+    }
+
+    void dropFrozenGeneration() {
+        tables.forEach(WriteBackTable::dropFrozenGeneration);
+    }
+
+    /** Freezes all changes, and returns them. They are encoded as they are iterated, on any thread. */
+    Iterable<Mutation> freezeGeneration() {
+        List<Iterable<Mutation>> generations =
+                tables.stream().map(WriteBackTable::freezeGeneration).toList();
+        Mutation frozenHeader = new Mutation(HEADER_KEY, header.build().toByteArray());
+        return Iterables.concat(Iterables.concat(generations), List.of(frozenHeader));
+    }
+
+    private static byte[] encodeString(String value) {
+        return value.getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static String decodeString(byte[] bytes) {
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a node's applied state. All methods are called on the node's event loop. */
+public interface StateView {
+    /** Returns the last applied record. It never decreases, except across a {@link StateListener#onReload}. */
+    LogPoint getApplied();
+
+    /**
+     * Returns false while payouts and accounts must not be shown: during a snapshot load, and from a record without
+     * its body or an epoch start until the reconciliation result is applied.
+     */
+    boolean isReadable();
+
+    /** Returns false while a forced failover has lost claims that are not rebuilt, or during a snapshot load. */
+    boolean areClaimsComplete();
+
+    TokenCheck checkToken(LogPoint token);
+
+    @Nullable
+    StoredPayout findPayout(String idempotencyKey);
+
+    @Nullable
+    StoredAccount findAccount(String accountId);
+
+    /** Returns the account that claimed {@code idempotencyKey}. */
+    @Nullable
+    String findClaim(String idempotencyKey);
+
+    /**
+     * Reads rows on other threads, so that the loop finds them in memory. This changes no result of any method.
+     *
+     * @param onLoaded runs on the loop, possibly at once, and receives the action that frees the rows
+     */
+    default void readAhead(
+            EventLoop loop, List<String> claimKeys, List<String> payoutKeys, Consumer<Runnable> onLoaded) {
+        onLoaded.accept(() -> {});
+    }
+}

@@ -1,0 +1,126 @@
+package dev.payoutdb.server.node.writes;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.RecoveredBody;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateListener;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Appends claims and payouts. It remembers those that are not applied yet, so that no key ever gets a second one. */
+public final class PayoutAppender implements StateListener {
+
+    /** The account that owns a key, once {@code position} is applied. {@code position} is 0 if it already is. */
+    public record Claim(String accountId, long position) {}
+
+    private final ShardState state;
+    private final CommitLog commitLog;
+    private final Map<String, Claim> unappliedClaims = new HashMap<>();
+    private final Map<String, Long> unappliedPayouts = new HashMap<>();
+    private final Set<String> unappliedReplacedKeys = new HashSet<>();
+
+    public PayoutAppender(ShardState state, CommitLog commitLog) {
+        this.state = state;
+        this.commitLog = commitLog;
+    }
+
+    /** Appends {@code claim} unless its key is taken, and returns the claim that won. */
+    public Claim claimKey(KeyClaim claim) {
+        Claim existing = unappliedClaims.get(claim.getIdempotencyKey());
+        if (existing != null) {
+            return existing;
+        }
+        String owner = state.findClaim(claim.getIdempotencyKey());
+        if (owner != null) {
+            return new Claim(owner, 0);
+        }
+        Claim appended = new Claim(
+                claim.getAccountId(), commitLog.append(LogRecord.newBuilder().setClaim(claim)));
+        unappliedClaims.put(claim.getIdempotencyKey(), appended);
+        return appended;
+    }
+
+    /** Returns the position of the key's payout if it is appended and not yet applied, and otherwise 0. */
+    public long getUnappliedPosition(String idempotencyKey) {
+        return unappliedPayouts.getOrDefault(idempotencyKey, 0L);
+    }
+
+    /** Returns whether {@code request} replaces nothing, or a cancelled payout of its account that nothing else does. */
+    boolean isReplacementValid(PayoutRequest request) {
+        if (request.getReplaces().isEmpty()) {
+            return true;
+        }
+        StoredPayout original = state.findPayout(request.getReplaces());
+        return original != null
+                && original.getState() == PayoutState.CANCELLED
+                && original.hasResolvedBy()
+                && original.getEvidence().getAccountId().equals(request.getAccountId())
+                && original.getReplacedBy().isEmpty()
+                && !state.replacesPaidPayout(original.getEvidence())
+                && !unappliedReplacedKeys.contains(request.getReplaces());
+    }
+
+    /**
+     * Appends a payout for a key that has none, applied or not, and returns its position.
+     *
+     * @param forcedLedgerEpoch the forced ledger in whose unknown range the payout was lost, or 0
+     */
+    public long appendPayout(PayoutRequest request, ByteString body, long forcedLedgerEpoch) {
+        long position = commitLog.append(
+                LogRecord.newBuilder()
+                        .setPayout(PayoutEvidence.newBuilder()
+                                .setIdempotencyKey(request.getIdempotencyKey())
+                                .setAccountId(request.getAccountId())
+                                .setAmountMinor(request.getAmountMinor())
+                                .setCurrency(request.getCurrency())
+                                .setRequestHash(RequestHash.compute(body))
+                                .setReplaces(request.getReplaces())
+                                .setForcedLedgerEpoch(forcedLedgerEpoch)),
+                body);
+        unappliedPayouts.put(request.getIdempotencyKey(), position);
+        if (!request.getReplaces().isEmpty()) {
+            unappliedReplacedKeys.add(request.getReplaces());
+        }
+        return position;
+    }
+
+    /** Restores the body of an unresolved payout if {@code bodyHash}, the hash of {@code body}, is the witnessed one. */
+    public void restoreBody(
+            StoredPayoutOrBuilder payout, ByteString body, ByteString bodyHash, GapStatus status, String source) {
+        if (payout.getGapStatus() == GapStatus.UNRESOLVED
+                && bodyHash.equals(payout.getEvidence().getRequestHash())) {
+            commitLog.append(
+                    LogRecord.newBuilder()
+                            .setRecoveredBody(RecoveredBody.newBuilder()
+                                    .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
+                                    .setStatus(status)
+                                    .setSource(source)),
+                    body);
+        }
+    }
+
+    @Override
+    public void onClaimAdded(String idempotencyKey, long position) {
+        unappliedClaims.remove(idempotencyKey);
+    }
+
+    @Override
+    public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
+        if (payout.getCommitPosition() == position) {
+            unappliedPayouts.remove(payout.getEvidence().getIdempotencyKey());
+            unappliedReplacedKeys.remove(payout.getEvidence().getReplaces());
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package dev.payoutdb.server.node.writes;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.ClaimFence;
+import dev.payoutdb.core.proto.ClaimReply;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutWrite;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.WriteReply;
+import dev.payoutdb.core.proto.WriteResult;
+import dev.payoutdb.core.proto.WriteResult.Outcome;
+import dev.payoutdb.core.proto.WriteStatus;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a router's claim and write requests on the primary. Every answer waits for the commit that it reports. */
+public final class WriteHandler {
+    private static final String CLIENT_SOURCE = "client";
+    private static final int MAX_REJECTIONS = 10_000;
+
+    private record OpenRequest(String router, Envelope request) {}
+
+    private record WriteId(long requestId, String key, LogPoint token, String replaces) {}
+
+    private final ShardContext context;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final ShardState state;
+    private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
+    private final Map<Integer, Long> appendedClaimFences = new HashMap<>();
+    private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
+    private long requestCount;
+
+    public WriteHandler(ShardContext context, Scope scope, CommitLog commitLog, PayoutAppender appender) {
+        this.context = context;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        state = context.getState();
+        scope.onClose(() -> openRequests
+                .values()
+                .forEach(open -> refuse(context, open.router(), open.request(), WriteStatus.OUTCOME_UNKNOWN)));
+    }
+
+    /** Answers a claim or write request without results. */
+    public static void refuse(ShardContext context, String router, Envelope request, WriteStatus status) {
+        Envelope.Builder reply = Protos.createReply(request);
+        context.send(
+                router,
+                request.hasClaimRequest()
+                        ? reply.setClaimReply(ClaimReply.newBuilder().setStatus(status))
+                        : reply.setWriteReply(WriteReply.newBuilder().setStatus(status)));
+    }
+
+    public void receiveClaims(String router, Envelope request) {
+        if (!commitLog.acceptsWrites() || !state.areClaimsComplete()) {
+            refuse(context, router, request, WriteStatus.OVERLOADED);
+            return;
+        }
+        ClaimReply.Builder reply =
+                ClaimReply.newBuilder().setStatus(WriteStatus.COMMITTED).setEpoch(commitLog.getEpoch());
+        List<KeyClaim> claims = request.getClaimRequest().getClaimsList();
+        long lastPosition = 0;
+        for (int index = 0; index < claims.size(); index++) {
+            PayoutAppender.Claim winner = appender.claimKey(claims.get(index));
+            lastPosition = Math.max(lastPosition, winner.position());
+            if (!winner.accountId().equals(claims.get(index).getAccountId())) {
+                reply.addConflictIndexes(index);
+            }
+        }
+        // An applied claim is final, so reporting it needs no proof that this node is still the primary.
+        long requestNumber = openRequest(router, request);
+        commitLog.awaitApplied(
+                lastPosition,
+                () -> completeRequest(requestNumber, Protos.createReply(request).setClaimReply(reply)));
+    }
+
+    public void receiveWrites(String router, Envelope request) {
+        if (request.getWriteRequest().getEpoch() != commitLog.getEpoch()) {
+            refuse(context, router, request, WriteStatus.NOT_PRIMARY);
+            return;
+        }
+        // Until a forced ledger has read the receipts, a key without a payout may have been paid in the unknown range.
+        if (!commitLog.acceptsWrites() || !state.areClaimsComplete()) {
+            refuse(context, router, request, WriteStatus.OVERLOADED);
+            return;
+        }
+        long endPositionBefore = commitLog.getEndPosition();
+        List<Supplier<WriteResult>> results = request.getWriteRequest().getWritesList().stream()
+                .map(write -> beginWrite(request.getRequestId(), write))
+                .toList();
+        long requestNumber = openRequest(router, request);
+        Runnable answer = () -> {
+            WriteReply.Builder reply = WriteReply.newBuilder().setStatus(WriteStatus.COMMITTED);
+            results.forEach(result -> reply.addResults(result.get()));
+            completeRequest(requestNumber, Protos.createReply(request).setWriteReply(reply));
+        };
+        long endPosition = commitLog.getEndPosition();
+        if (endPosition > endPositionBefore) {
+            commitLog.awaitApplied(endPosition, answer);
+        } else {
+            // Replays alone commit nothing, so they need their own proof that this node has not been fenced.
+            commitLog.confirmEpoch(() -> commitLog.awaitApplied(endPosition, answer));
+        }
+    }
+
+    /** Appends what {@code write} needs, and returns its result, which can be computed once that is applied. */
+    private Supplier<WriteResult> beginWrite(long requestId, PayoutWrite write) {
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
+        String key = request.getIdempotencyKey();
+        WriteId writeId = new WriteId(requestId, key, write.getToken(), request.getReplaces());
+        WriteResult refusal = !rejections.isEmpty() && rejections.containsKey(writeId)
+                ? rejections.get(writeId)
+                : findTokenRefusal(write.getToken());
+        if (refusal != null) {
+            return recordRejection(writeId, refusal);
+        }
+        if (appender.getUnappliedPosition(key) != 0) {
+            return () -> compareWithExisting(key, write.getBody());
+        }
+        StoredPayout existing = state.findPayout(key);
+        if (existing != null) {
+            appender.restoreBody(
+                    existing,
+                    write.getBody(),
+                    RequestHash.compute(write.getBody()),
+                    GapStatus.RECOVERED,
+                    CLIENT_SOURCE);
+            return () -> compareWithExisting(key, write.getBody());
+        }
+        if (write.getClaimEpoch() < getMinimumClaimEpoch(key)) {
+            return () -> createResult(Outcome.STALE_CLAIM).build();
+        }
+        if (!appender.isReplacementValid(request)) {
+            return recordRejection(
+                    writeId, createResult(Outcome.INVALID_REPLACEMENT).build());
+        }
+        appender.appendPayout(request, write.getBody(), 0);
+        return () ->
+                createResult(Outcome.CREATED).setPayout(state.getPayout(key)).build();
+    }
+
+    /** The client is told that the write is not committed, so a duplicate of its message must get the same result. */
+    private Supplier<WriteResult> recordRejection(WriteId writeId, WriteResult result) {
+        rejections.put(writeId, result);
+        if (rejections.size() > MAX_REJECTIONS) {
+            rejections.pollFirstEntry();
+        }
+        return () -> result;
+    }
+
+    private @Nullable WriteResult findTokenRefusal(LogPoint token) {
+        return switch (state.checkToken(token)) {
+            case TokenCheck.Reached _ -> null;
+            // A follower can apply a commit before its primary does. The answer waits for the log end in any case.
+            case TokenCheck.NotReached _ ->
+                token.getEpoch() == commitLog.getEpoch() && token.getPosition() <= commitLog.getEndPosition()
+                        ? null
+                        : createResult(Outcome.TOKEN_NOT_REACHED).build();
+            case TokenCheck.Lost lost ->
+                createResult(Outcome.TOKEN_LOST)
+                        .setLedgerEpoch(lost.ledgerEpoch())
+                        .build();
+            case TokenCheck.Invalid _ -> createResult(Outcome.TOKEN_INVALID).build();
+        };
+    }
+
+    private WriteResult compareWithExisting(String key, ByteString body) {
+        StoredPayout existing = state.getPayout(key);
+        boolean isSame = existing.getEvidence().getRequestHash().equals(RequestHash.compute(body));
+        return createResult(isSame ? Outcome.REPLAYED : Outcome.CONFLICT)
+                .setPayout(existing)
+                .build();
+    }
+
+    private static WriteResult.Builder createResult(Outcome outcome) {
+        return WriteResult.newBuilder().setOutcome(outcome);
+    }
+
+    /** Refuses, from now on, payouts whose claim a forced failover of another shard may have lost. */
+    public void fenceClaims(ClaimFence fence) {
+        if (fence.getMinimumEpoch() > getMinimumClaimEpoch(fence.getClaimShard())) {
+            appendedClaimFences.put(fence.getClaimShard(), fence.getMinimumEpoch());
+            commitLog.append(LogRecord.newBuilder().setClaimFence(fence));
+        }
+    }
+
+    private long getMinimumClaimEpoch(String key) {
+        boolean hasFences = state.getHeader().getMinimumClaimEpochsCount() > 0 || !appendedClaimFences.isEmpty();
+        return hasFences
+                ? getMinimumClaimEpoch(context.getTopology().getShardMap().getClaimShard(key))
+                : 0;
+    }
+
+    private long getMinimumClaimEpoch(int claimShard) {
+        return Math.max(
+                state.getHeader().getMinimumClaimEpochsOrDefault(claimShard, 0),
+                appendedClaimFences.getOrDefault(claimShard, 0L));
+    }
+
+    private long openRequest(String router, Envelope request) {
+        openRequests.put(++requestCount, new OpenRequest(router, request));
+        return requestCount;
+    }
+
+    private void completeRequest(long requestNumber, Envelope.Builder reply) {
+        context.send(requireNonNull(openRequests.remove(requestNumber)).router(), reply);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.payoutdb.server.protocol;
+
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
+import java.util.Comparator;
+
+/** Compares logs by their summaries. Two logs that share an (epoch, position) share everything before it. */
+public final class LogSummaries {
+    /** Orders logs as recovery selects them: by the last record's epoch, and then by its position. */
+    public static final Comparator<LogSummary> BY_END = Comparator.<LogSummary>comparingLong(
+                    log -> getEpochAt(log, log.getEndPosition()))
+            .thenComparingLong(LogSummary::getEndPosition);
+
+    /** The result of {@link #findCommonPosition} for logs whose retained parts share no record. */
+    public static final long NO_COMMON_POSITION = -1;
+
+    private LogSummaries() {}
+
+    /** Returns the epoch at {@code position}, which lies between the log's base and its end. */
+    public static long getEpochAt(LogSummary log, long position) {
+        return getRunStart(log, position).getEpoch();
+    }
+
+    /** Returns the last position at which both logs, their bases included, have the same epoch. */
+    public static long findCommonPosition(LogSummary first, LogSummary second) {
+        long lowestPosition =
+                Math.max(first.getBase().getPosition(), second.getBase().getPosition());
+        long position = Math.min(first.getEndPosition(), second.getEndPosition());
+        while (position >= lowestPosition) {
+            LogPoint firstRun = getRunStart(first, position);
+            LogPoint secondRun = getRunStart(second, position);
+            if (firstRun.getEpoch() == secondRun.getEpoch()) {
+                return position;
+            }
+            position = Math.max(firstRun.getPosition(), secondRun.getPosition()) - 1;
+        }
+        return NO_COMMON_POSITION;
+    }
+
+    /** Returns whether {@code point} is the log's base or one of its retained records. */
+    public static boolean contains(LogSummary log, LogPoint point) {
+        return point.getPosition() >= log.getBase().getPosition()
+                && point.getPosition() <= log.getEndPosition()
+                && getEpochAt(log, point.getPosition()) == point.getEpoch();
+    }
+
+    /** Returns {@code log} preceded by the older records of {@code other}, if that log continues into it. */
+    public static LogSummary extendBackward(LogSummary log, LogSummary other) {
+        LogPoint base = log.getBase();
+        if (!contains(other, base)) {
+            return log;
+        }
+        LogSummary.Builder extended = log.toBuilder().setBase(other.getBase()).clearEpochStarts();
+        other.getEpochStartsList().stream()
+                .filter(start -> start.getPosition() <= base.getPosition())
+                .forEach(extended::addEpochStarts);
+        log.getEpochStartsList().stream()
+                .filter(start ->
+                        start.getEpoch() > base.getEpoch() || other.getBase().equals(base))
+                .forEach(extended::addEpochStarts);
+        return extended.build();
+    }
+
+    private static LogPoint getRunStart(LogSummary log, long position) {
+        for (LogPoint epochStart : log.getEpochStartsList().reversed()) {
+            if (epochStart.getPosition() <= position) {
+                return epochStart;
+            }
+        }
+        return log.getBase();
+    }
+}

@@ -1,0 +1,157 @@
+package dev.payoutdb.server.router.api;
+
+import static dev.payoutdb.server.router.api.http.Route.Access.CLIENT_READ;
+import static dev.payoutdb.server.router.api.http.Route.Access.CLIENT_WRITE;
+import static dev.payoutdb.server.router.api.http.Route.Access.OPERATOR_READ;
+import static dev.payoutdb.server.router.api.http.Route.Access.OPERATOR_WRITE;
+import static dev.payoutdb.server.router.api.http.Route.Access.PUBLIC;
+
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Exchange.Continuation;
+import dev.payoutdb.server.router.api.http.Route;
+import dev.payoutdb.server.router.api.http.Route.Access;
+import dev.payoutdb.server.router.api.http.StaticFiles;
+import dev.payoutdb.server.router.api.operator.AdminClient;
+import dev.payoutdb.server.router.api.operator.ClusterEndpoints;
+import dev.payoutdb.server.router.api.operator.ExportEndpoints;
+import dev.payoutdb.server.router.api.operator.IncidentIndex;
+import dev.payoutdb.server.router.api.operator.LedgerEndpoints;
+import dev.payoutdb.server.router.api.operator.ListEndpoints;
+import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
+import dev.payoutdb.server.router.api.operator.ShardEndpoints;
+import dev.payoutdb.server.router.api.payouts.ClientEndpoints;
+import io.vertx.core.http.HttpMethod;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Every operation of the API, with who may call it and its query parameters. The busiest come first. */
+final class Routes {
+    private static final String STALENESS = "max_staleness_ms";
+    private static final String CURSOR = "cursor";
+    private static final String LIMIT = "limit";
+    private static final String SHARD = "shard";
+    private static final String FORMAT = "format";
+    private static final String PARTIAL = "allow_partial";
+
+    private final List<Route> routes = new ArrayList<>();
+
+    private Routes() {}
+
+    static List<Route> create(Environment environment, Router router, IncidentIndex incidents, StaticFiles files) {
+        AdminClient client = new AdminClient(environment, router);
+        Routes table = new Routes();
+        table.addClientRoutes(new ClientEndpoints(environment, router));
+        table.addShardRoutes(new ShardEndpoints(client, router));
+        table.addLedgerRoutes(new LedgerEndpoints(client, incidents));
+        table.addListRoutes(new ListEndpoints(client));
+        table.addExportRoutes(new ExportEndpoints(client, incidents));
+        table.addResolutionRoutes(new ResolutionEndpoints(client, router));
+        table.addClusterRoutes(new ClusterEndpoints(environment, client));
+        files.getPaths().forEach(path -> table.addGet(path, PUBLIC, files::serve));
+        return List.copyOf(table.routes);
+    }
+
+    private void addClientRoutes(ClientEndpoints endpoints) {
+        addGet("/v1/payouts/{idempotency_key}", CLIENT_READ, endpoints::getPayout, STALENESS, "account_id");
+        addGet("/v1/accounts/{account_id}", CLIENT_READ, endpoints::getAccount, STALENESS);
+        addPost("/v1/payouts", CLIENT_WRITE, endpoints::createPayout);
+        addPost("/v1/payout-batches", CLIENT_WRITE, endpoints::createPayoutBatch);
+        addPost("/v1/payout-lookups", CLIENT_READ, endpoints::lookUpPayouts, STALENESS);
+        addGet(
+                "/v1/accounts/{account_id}/payouts",
+                CLIENT_READ,
+                endpoints::listAccountPayouts,
+                STALENESS,
+                CURSOR,
+                LIMIT);
+    }
+
+    private void addShardRoutes(ShardEndpoints endpoints) {
+        addGet("/v1/shards", OPERATOR_READ, endpoints::listShards, CURSOR, LIMIT);
+        addGet("/v1/shards/{shard}", OPERATOR_READ, endpoints::getShard);
+        addPost("/v1/shards/{shard}/failover", OPERATOR_WRITE, endpoints::failOver);
+        addPost("/v1/shards/{shard}/switchover", OPERATOR_WRITE, endpoints::switchOver);
+        addPost(
+                "/v1/shards/{shard}/outbox/pause",
+                OPERATOR_WRITE,
+                exchange -> endpoints.setOutboxPaused(exchange, true));
+        addPost(
+                "/v1/shards/{shard}/outbox/resume",
+                OPERATOR_WRITE,
+                exchange -> endpoints.setOutboxPaused(exchange, false));
+    }
+
+    private void addLedgerRoutes(LedgerEndpoints endpoints) {
+        addGet("/v1/gap-ledgers", OPERATOR_READ, endpoints::listLedgers, SHARD, PARTIAL, STALENESS, CURSOR, LIMIT);
+        addGet("/v1/gap-ledgers/{id}", OPERATOR_READ, endpoints::getLedger, STALENESS);
+        addPost("/v1/gap-ledgers/{id}/sign-off", OPERATOR_WRITE, endpoints::signOff);
+        addPost("/v1/gap-ledgers/{id}/settle-contradictions", OPERATOR_WRITE, endpoints::settleContradictions);
+        addPost("/v1/gap-ledgers/{id}/confirm-fence", OPERATOR_WRITE, endpoints::confirmFence);
+    }
+
+    private void addListRoutes(ListEndpoints endpoints) {
+        addGet(
+                "/v1/payouts",
+                OPERATOR_READ,
+                endpoints::listPayouts,
+                "state",
+                SHARD,
+                "after_position",
+                "through_position",
+                PARTIAL,
+                STALENESS,
+                CURSOR,
+                LIMIT);
+        addGet(
+                "/v1/gap-ledgers/{id}/entries",
+                OPERATOR_READ,
+                endpoints::listLedgerEntries,
+                "status",
+                "state",
+                STALENESS,
+                CURSOR,
+                LIMIT);
+        addGet(
+                "/v1/operator-actions",
+                OPERATOR_READ,
+                endpoints::listOperatorActions,
+                SHARD,
+                "newest_per_shard",
+                PARTIAL,
+                STALENESS,
+                CURSOR,
+                LIMIT);
+    }
+
+    private void addExportRoutes(ExportEndpoints endpoints) {
+        addGet("/v1/payout-export", OPERATOR_READ, endpoints::exportPayouts, "state", SHARD, FORMAT);
+        addGet("/v1/gap-ledgers/{id}/export", OPERATOR_READ, endpoints::exportLedger, "status", "state", FORMAT);
+        addGet("/v1/incidents/{id}/export", OPERATOR_READ, endpoints::exportIncident, "status", "state", FORMAT);
+    }
+
+    private void addResolutionRoutes(ResolutionEndpoints endpoints) {
+        addPost("/v1/payouts/{idempotency_key}/resolve", OPERATOR_WRITE, endpoints::resolvePayout);
+        addPost("/v1/payout-resolutions", OPERATOR_WRITE, endpoints::resolvePayouts);
+    }
+
+    private void addClusterRoutes(ClusterEndpoints endpoints) {
+        addGet("/v1/sites", OPERATOR_READ, endpoints::listSites);
+        addPost("/v1/sites/{site}/declare-lost", OPERATOR_WRITE, exchange -> endpoints.declareSite(exchange, true));
+        addPost(
+                "/v1/sites/{site}/declare-restored",
+                OPERATOR_WRITE,
+                exchange -> endpoints.declareSite(exchange, false));
+        addGet("/v1/router-statistics", OPERATOR_READ, endpoints::getRouterStatistics);
+        addGet("/v1/credential", CLIENT_READ, endpoints::getCredential);
+    }
+
+    private void addGet(String path, Access access, Continuation<Exchange> handler, String... queryParameters) {
+        routes.add(new Route(HttpMethod.GET, path, access, handler, queryParameters));
+    }
+
+    private void addPost(String path, Access access, Continuation<Exchange> handler, String... queryParameters) {
+        routes.add(new Route(HttpMethod.POST, path, access, handler, queryParameters));
+    }
+}

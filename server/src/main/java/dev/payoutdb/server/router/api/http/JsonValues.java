@@ -1,0 +1,152 @@
+package dev.payoutdb.server.router.api.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.payout.Totals;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.Total;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+
+/** Writes the values that several replies share. */
+public final class JsonValues {
+    private static final long MILLIS_PER_DAY = 86_400_000;
+    private static final long YEAR_10000_MS = 253_402_300_800_000L;
+    private static final char[] TIME_TEMPLATE = "\"0000-00-00T00:00:00.000Z\"".toCharArray();
+    private static final ClassValue<List<String>> LABELS = new ClassValue<>() {
+        @Override
+        protected List<String> computeValue(Class<?> type) {
+            return Arrays.stream(type.getEnumConstants())
+                    .map(constant -> ((Enum<?>) constant).name().toLowerCase(Locale.ROOT))
+                    .toList();
+        }
+    };
+
+    private JsonValues() {}
+
+    /** Writes a whole JSON value, or some fields of the current object. */
+    @FunctionalInterface
+    public interface Content {
+        void write(JsonGenerator json) throws IOException;
+    }
+
+    /** Writes one item of an array. */
+    @FunctionalInterface
+    public interface ItemWriter<T> {
+        void write(JsonGenerator json, T item) throws IOException;
+    }
+
+    /** Returns the name of {@code value} in lower case. */
+    @SuppressWarnings("EnumOrdinal") // The ordinal only indexes a cache in memory.
+    public static String getLabel(Enum<?> value) {
+        return LABELS.get(value.getDeclaringClass()).get(value.ordinal());
+    }
+
+    /** Writes an RFC 3339 time, or null for 0. Its width is fixed, unlike that of the slower Instant.toString. */
+    public static void writeTime(JsonGenerator json, String name, long epochMillis) throws IOException {
+        json.writeFieldName(name);
+        if (epochMillis == 0) {
+            json.writeNull();
+        } else if (epochMillis < 0 || epochMillis >= YEAR_10000_MS) {
+            json.writeString(Instant.ofEpochMilli(epochMillis).toString());
+        } else {
+            LocalDate date = LocalDate.ofEpochDay(epochMillis / MILLIS_PER_DAY);
+            int millisOfDay = (int) (epochMillis % MILLIS_PER_DAY);
+            char[] text = TIME_TEMPLATE.clone();
+            putDigits(text, 4, date.getYear());
+            putDigits(text, 7, date.getMonthValue());
+            putDigits(text, 10, date.getDayOfMonth());
+            putDigits(text, 13, millisOfDay / 3_600_000);
+            putDigits(text, 16, millisOfDay / 60_000 % 60);
+            putDigits(text, 19, millisOfDay / 1_000 % 60);
+            putDigits(text, 23, millisOfDay % 1_000);
+            json.writeRawValue(text, 0, text.length);
+        }
+    }
+
+    private static void putDigits(char[] text, int lastIndex, int value) {
+        for (int index = lastIndex, rest = value; rest > 0; index--, rest /= 10) {
+            text[index] = (char) ('0' + rest % 10);
+        }
+    }
+
+    /** Writes {@code value}, or null if it is empty. */
+    public static void writeOptionalString(JsonGenerator json, String name, String value) throws IOException {
+        json.writeStringField(name, value.isEmpty() ? null : value);
+    }
+
+    public static void writeOptionalNumber(JsonGenerator json, String name, boolean known, long value)
+            throws IOException {
+        if (known) {
+            json.writeNumberField(name, value);
+        } else {
+            json.writeNullField(name);
+        }
+    }
+
+    public static <T> void writeArray(JsonGenerator json, String name, List<T> items, ItemWriter<T> writer)
+            throws IOException {
+        json.writeArrayFieldStart(name);
+        for (T item : items) {
+            writer.write(json, item);
+        }
+        json.writeEndArray();
+    }
+
+    public static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
+        writeArray(json, name, values, JsonGenerator::writeString);
+    }
+
+    /** Writes an object that has {@code fields}, or null if {@code present} is false. */
+    public static void writeOptionalObject(JsonGenerator json, String name, boolean present, Content fields)
+            throws IOException {
+        if (present) {
+            json.writeObjectFieldStart(name);
+            fields.write(json);
+            json.writeEndObject();
+        } else {
+            json.writeNullField(name);
+        }
+    }
+
+    /** Writes {@code attribution}, or null if it names no actor. */
+    public static void writeAttribution(JsonGenerator json, String name, Attribution attribution) throws IOException {
+        writeOptionalObject(
+                json, name, !attribution.getActor().isEmpty(), _ -> writeAttributionFields(json, attribution));
+    }
+
+    public static void writeAttributionFields(JsonGenerator json, Attribution attribution) throws IOException {
+        json.writeStringField("actor", attribution.getActor());
+        json.writeStringField("reason", attribution.getReason());
+    }
+
+    public static void writeTotal(JsonGenerator json, Total total) throws IOException {
+        writeTotal(json, total, Totals.getAmount(total));
+    }
+
+    /** Returns the exact amount in major units. */
+    public static String formatAmount(BigInteger amountMinor, String currency) {
+        return new BigDecimal(amountMinor, Currency.getInstance(currency).getDefaultFractionDigits()).toPlainString();
+    }
+
+    /** Writes {@code total} with {@code amountMinor} as its amount. */
+    public static void writeTotal(JsonGenerator json, Total total, BigInteger amountMinor) throws IOException {
+        json.writeStartObject();
+        if (total.getGapStatus() != GapStatus.GAP_STATUS_UNSPECIFIED) {
+            json.writeStringField("status", getLabel(total.getGapStatus()));
+        }
+        json.writeStringField("state", getLabel(total.getState()));
+        json.writeStringField("currency", total.getCurrency());
+        json.writeNumberField("count", total.getCount());
+        json.writeNumberField("amount_minor", amountMinor);
+        json.writeStringField("amount", formatAmount(amountMinor, total.getCurrency()));
+        json.writeEndObject();
+    }
+}

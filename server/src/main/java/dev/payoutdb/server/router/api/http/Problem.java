@@ -1,0 +1,101 @@
+package dev.payoutdb.server.router.api.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.server.router.RouterError;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An error reply, as RFC 9457 problem details. Throwing it while a request is handled sends it. It has no stack trace,
+ * so refusals are cheap. Its detail never quotes a value of the request.
+ */
+@SuppressWarnings("serial")
+public final class Problem extends RuntimeException {
+    private final ProblemCode code;
+    private String field = "";
+    private String ledgerId = "";
+    private boolean outcomeUnknown;
+    private long retryAfterMs;
+    private @Nullable Integer unavailableShard;
+
+    public Problem(ProblemCode code, String detail) {
+        super(detail, null, false, false);
+        this.code = code;
+    }
+
+    /** Creates the problem whose detail is {@code field} followed by {@code cause}. */
+    public static Problem createInvalidField(String field, String cause) {
+        Problem problem = new Problem(ProblemCode.INVALID_REQUEST, field + " " + cause);
+        problem.field = field;
+        return problem;
+    }
+
+    public static Problem from(InvalidPayoutException error) {
+        Problem problem = new Problem(ProblemCode.INVALID_REQUEST, requireNonNull(error.getMessage()));
+        problem.field = error.getField();
+        return problem;
+    }
+
+    public static Problem from(RouterError error) {
+        Problem problem = new Problem(ProblemCode.valueOf(error.code().name()), error.message());
+        problem.field = error.field();
+        problem.ledgerId = error.ledgerId();
+        problem.outcomeUnknown = error.outcomeUnknown();
+        problem.retryAfterMs = error.retryAfterMs();
+        return problem;
+    }
+
+    @CanIgnoreReturnValue
+    public Problem markOutcomeUnknown() {
+        outcomeUnknown = true;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Problem setUnavailableShard(int shard) {
+        unavailableShard = shard;
+        return this;
+    }
+
+    public ProblemCode getCode() {
+        return code;
+    }
+
+    public boolean isRefusal() {
+        return code.getStatus() == 503;
+    }
+
+    /** Returns the delay that the router chose, or 0 if it chose none. */
+    long getRetryAfterMs() {
+        return retryAfterMs;
+    }
+
+    /** Writes the problem, with an {@code outcome} if {@code failedWrite} is true. */
+    void write(JsonGenerator json, boolean failedWrite) throws IOException {
+        json.writeStartObject();
+        json.writeStringField(
+                "title", HttpResponseStatus.valueOf(code.getStatus()).reasonPhrase());
+        json.writeNumberField("status", code.getStatus());
+        json.writeStringField("code", JsonValues.getLabel(code));
+        json.writeStringField("detail", getMessage());
+        if (failedWrite) {
+            json.writeStringField("outcome", outcomeUnknown ? "unknown" : "not_committed");
+        }
+        if (!field.isEmpty()) {
+            json.writeStringField("field", field);
+        }
+        if (!ledgerId.isEmpty()) {
+            json.writeStringField("ledger_id", ledgerId);
+        }
+        if (unavailableShard != null) {
+            json.writeFieldName("unavailable_shards");
+            json.writeArray(new int[] {unavailableShard}, 0, 1);
+        }
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,167 @@
+package dev.payoutdb.server.router.api.operator;
+
+import com.google.common.primitives.Longs;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.LedgerListing;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.router.Precondition;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Item;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The router's operator requests as futures, which complete on the event loop and fail with a {@link Problem}. */
+public final class AdminClient {
+    /** Outlasts an automatic failover. */
+    static final long TIMEOUT_MS = 5_000;
+
+    static final AdminRequest LIST_LEDGERS = AdminRequest.newBuilder()
+            .setListLedgers(LedgerListing.getDefaultInstance())
+            .build();
+
+    private final Environment environment;
+    private final Router router;
+    private final SessionToken emptyToken;
+
+    public AdminClient(Environment environment, Router router) {
+        this.environment = environment;
+        this.router = router;
+        this.emptyToken = SessionToken.createEmpty(environment.getTopology().getClusterId());
+    }
+
+    Topology getTopology() {
+        return environment.getTopology();
+    }
+
+    long getMonotonicMillis() {
+        return environment.loop().monotonicMillis();
+    }
+
+    /** Returns the shard that the path names, or throws {@code not_found}. */
+    int getPathShard(Exchange exchange) {
+        Long shard = Longs.tryParse(exchange.getPathParameter("shard"));
+        int shardCount = getTopology().getShardCount();
+        if (shard == null || shard < 0 || shard >= shardCount) {
+            throw new Problem(ProblemCode.NOT_FOUND, "There is no such shard. The shards are 0 to " + (shardCount - 1));
+        }
+        return shard.intValue();
+    }
+
+    Future<AdminReply> sendToPrimary(int shard, AdminRequest request, long timeoutMs) {
+        return checkReply(shard, createFuture(callback -> router.sendToPrimary(shard, request, timeoutMs, callback)));
+    }
+
+    /** Sends a listing, which the primary refuses unless it satisfies the exchange's session token. */
+    Future<AdminReply> sendInSession(Exchange exchange, int shard, AdminRequest request, long timeoutMs) {
+        return sendToPrimary(
+                shard,
+                request.toBuilder()
+                        .addAllToken(exchange.getToken().getPoints(shard))
+                        .build(),
+                timeoutMs);
+    }
+
+    Future<AdminReply> sendToNode(ProcessSpec node, AdminRequest request) {
+        return checkReply(
+                node.shard(), createFuture(callback -> router.sendToNode(node.name(), request, TIMEOUT_MS, callback)));
+    }
+
+    Future<CoordinatorReply> readSites() {
+        return createFuture(callback -> router.readSites(TIMEOUT_MS, callback));
+    }
+
+    Future<DeclareSite> declareSite(DeclareSite declaration, Precondition precondition) {
+        return createFuture(callback -> router.declareSite(declaration, precondition, TIMEOUT_MS, callback));
+    }
+
+    /** Commits {@code actions}, and returns the result of each. */
+    Future<List<AdminResult>> performActions(Exchange exchange, int shard, List<OperatorAction> actions) {
+        return performActions(exchange, shard, actions, Precondition.NONE);
+    }
+
+    private Future<List<AdminResult>> performActions(
+            Exchange exchange, int shard, List<OperatorAction> actions, Precondition precondition) {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setAct(OperatorActionList.newBuilder().addAllActions(actions))
+                .addAllToken(exchange.getToken().getPoints(shard))
+                .build();
+        Future<AdminReply> future =
+                createFuture(callback -> router.sendActions(shard, request, precondition, TIMEOUT_MS, callback));
+        return checkReply(shard, future).map(reply -> {
+            recordShown(exchange, shard, reply);
+            return reply.getActionResultsList();
+        });
+    }
+
+    /** Commits {@code action}, and fails unless it succeeds. */
+    Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action) {
+        return performAction(exchange, shard, action, Precondition.NONE);
+    }
+
+    Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action, Precondition precondition) {
+        return performActions(exchange, shard, List.of(action), precondition)
+                .map(results -> requireOk(results.getFirst()));
+    }
+
+    /** Adds the position that {@code reply} reflects to the exchange's session token. */
+    void recordShown(Exchange exchange, int shard, AdminReply reply) {
+        LogPoint applied = reply.getApplied();
+        exchange.setToken(
+                exchange.getToken().merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition())));
+        router.findPrimary(shard).ifPresent(exchange::setServedBy);
+    }
+
+    Future<Void> delay(long delayMs) {
+        Promise<Void> promise = Promise.promise();
+        environment.loop().schedule(delayMs, promise::complete);
+        return promise.future();
+    }
+
+    static AdminResult requireOk(AdminResult result) {
+        String message = result.getMessage().isEmpty() ? "The node answered " + result.getCode() : result.getMessage();
+        return switch (result.getCode()) {
+            case OK -> result;
+            case NOT_FOUND -> throw new Problem(ProblemCode.NOT_FOUND, message);
+            case VERSION_CONFLICT -> throw new Problem(ProblemCode.VERSION_CONFLICT, message);
+            case PRECONDITION_FAILED -> throw new Problem(ProblemCode.PRECONDITION_FAILED, message);
+            case NOT_PRIMARY -> throw new Problem(ProblemCode.SHARD_UNAVAILABLE, message);
+            case TOKEN_LOST, TOKEN_INVALID, TOKEN_NOT_REACHED ->
+                throw new IllegalStateException("The router did not turn code=" + result.getCode() + " into an error");
+            case OUTCOME_UNKNOWN, UNRECOGNIZED ->
+                throw new Problem(ProblemCode.SHARD_UNAVAILABLE, message).markOutcomeUnknown();
+        };
+    }
+
+    private static Future<AdminReply> checkReply(int shard, Future<AdminReply> future) {
+        return future.map(reply -> {
+                    requireOk(reply.getResult());
+                    return reply;
+                })
+                .recover(cause -> Future.failedFuture(
+                        cause instanceof Problem problem && problem.isRefusal()
+                                ? problem.setUnavailableShard(shard)
+                                : cause));
+    }
+
+    private static <T> Future<T> createFuture(Consumer<Consumer<Result<T>>> call) {
+        Promise<Result<T>> promise = Promise.promise();
+        call.accept(promise::complete);
+        return promise.future().map(result -> Item.from(result).getOrThrow());
+    }
+}

@@ -1,0 +1,162 @@
+package dev.payoutdb.server.router.api.operator;
+
+import dev.payoutdb.core.payout.ListingPlan;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LedgerView;
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.JsonValues;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
+import dev.payoutdb.server.router.api.operator.ExportStream.Range;
+import dev.payoutdb.server.router.api.payouts.LedgerId;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The exports of payouts, ledgers and incidents. Each first asks its shards, so that an unavailable one gives a 503. */
+public final class ExportEndpoints {
+    /** Half a node's page, so that a range of twice the mean density still takes one request. */
+    private static final int PAYOUTS_PER_RANGE = ShardListing.NODE_PAGE_SIZE / 2;
+
+    private final AdminClient client;
+    private final IncidentIndex incidents;
+
+    private record Ledger(LedgerId id, StoredLedger stored) {}
+
+    public ExportEndpoints(AdminClient client, IncidentIndex incidents) {
+        this.client = client;
+        this.incidents = incidents;
+    }
+
+    public void exportPayouts(Exchange exchange) {
+        OptionalLong shardFilter =
+                exchange.getQuery().getLong("shard", 0, client.getTopology().getShardCount() - 1);
+        List<Integer> shards = shardFilter.isPresent() ? List.of((int) shardFilter.getAsLong()) : listAllShards();
+        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        String note = "payouts of " + (shardFilter.isPresent() ? "shard " + shards.getFirst() : "all shards");
+        exchange.continueAfter(
+                readLedgers(exchange, shards),
+                _ -> startStream(
+                        exchange,
+                        filter,
+                        List.of(note),
+                        shards.stream().map(shard -> new Range(shard, filter)).toList()));
+    }
+
+    public void exportLedger(Exchange exchange) {
+        LedgerId id = LedgerId.parse(
+                exchange.getPathParameter("id"), client.getTopology().getShardCount());
+        exportLedgers(exchange, List.of(id.shard()), id::equals, "There is no gap ledger " + id);
+    }
+
+    public void exportIncident(Exchange exchange) {
+        String incidentId = exchange.getPathParameter("id");
+        exportLedgers(
+                exchange,
+                listAllShards(),
+                id -> incidents.getIncidentId(id).equals(incidentId),
+                "No gap ledger has this incident_id.");
+    }
+
+    private List<Integer> listAllShards() {
+        return IntStream.range(0, client.getTopology().getShardCount()).boxed().toList();
+    }
+
+    private void exportLedgers(
+            Exchange exchange, List<Integer> shards, Predicate<LedgerId> selector, String notFoundDetail) {
+        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        exchange.continueAfter(readLedgers(exchange, shards), allLedgers -> {
+            if (shards.size() == client.getTopology().getShardCount()) {
+                allLedgers.forEach(ledger -> incidents.add(ledger.id().shard(), ledger.stored()));
+            }
+            List<Ledger> ledgers = allLedgers.stream()
+                    .filter(ledger -> selector.test(ledger.id()))
+                    .toList();
+            if (ledgers.isEmpty()) {
+                throw new Problem(ProblemCode.NOT_FOUND, notFoundDetail);
+            }
+            startStream(
+                    exchange,
+                    filter,
+                    ledgers.stream().map(ExportEndpoints::describeLedger).toList(),
+                    ledgers.stream()
+                            .flatMap(ledger -> splitLedger(ledger, filter).stream())
+                            .toList());
+        });
+    }
+
+    private Future<List<Ledger>> readLedgers(Exchange exchange, List<Integer> shards) {
+        List<Future<AdminReply>> replies = shards.stream()
+                .map(shard -> client.sendInSession(exchange, shard, AdminClient.LIST_LEDGERS, AdminClient.TIMEOUT_MS))
+                .toList();
+        return Future.all(replies).map(_ -> {
+            List<Ledger> ledgers = new ArrayList<>();
+            for (int index = 0; index < shards.size(); index++) {
+                AdminReply reply = replies.get(index).result();
+                client.recordShown(exchange, shards.get(index), reply);
+                for (LedgerView view : reply.getLedgersList()) {
+                    ledgers.add(new Ledger(
+                            new LedgerId(shards.get(index), view.getLedger().getNewEpoch()), view.getLedger()));
+                }
+            }
+            return ledgers;
+        });
+    }
+
+    private static String describeLedger(Ledger ledger) {
+        return "ledger %s, %s, %s"
+                .formatted(
+                        ledger.id(),
+                        ledger.stored().getStart().getCause() == PromotionCause.FORCED_FAILOVER
+                                ? "INCOMPLETE"
+                                : "complete",
+                        ledger.stored().getSignedOffAtMs() != 0 ? "signed off" : "not signed off");
+    }
+
+    /** The last range has no end, because a forced failover's ledger has entries after its end position. */
+    private static List<Range> splitLedger(Ledger ledger, PayoutListing filter) {
+        long readCount = ListingPlan.createForLedger(filter, ledger.stored()).estimateReadCount(ledger.stored());
+        long afterPosition = ledger.stored().getStart().getReplayPosition();
+        long endPosition = ledger.stored().getEndPosition();
+        long positionsPerRange = Math.max(
+                PAYOUTS_PER_RANGE,
+                Math.ceilDiv(endPosition - afterPosition, Math.max(1, readCount / PAYOUTS_PER_RANGE)));
+        PayoutListing.Builder listing =
+                filter.toBuilder().setLedgerEpoch(ledger.id().epoch());
+        List<Range> ranges = new ArrayList<>();
+        for (; afterPosition + positionsPerRange < endPosition; afterPosition += positionsPerRange) {
+            listing.setAfterPosition(afterPosition).setThroughPosition(afterPosition + positionsPerRange);
+            ranges.add(new Range(ledger.id().shard(), listing.build()));
+        }
+        ranges.add(new Range(
+                ledger.id().shard(),
+                listing.setAfterPosition(afterPosition).clearThroughPosition().build()));
+        return ranges;
+    }
+
+    private void startStream(Exchange exchange, PayoutListing filter, List<String> subjectNotes, List<Range> ranges)
+            throws IOException {
+        List<String> notes = new ArrayList<>(subjectNotes);
+        if (filter.getGapStatus() != GapStatus.GAP_STATUS_UNSPECIFIED) {
+            notes.add("only status " + JsonValues.getLabel(filter.getGapStatus()));
+        }
+        if (filter.getState() != PayoutState.PAYOUT_STATE_UNSPECIFIED) {
+            notes.add("only state " + JsonValues.getLabel(filter.getState()));
+        }
+        PayoutExport.Format format = exchange.getQuery()
+                .getEnum("format", List.of(PayoutExport.Format.values()))
+                .orElse(PayoutExport.Format.CSV);
+        PayoutExport export =
+                new PayoutExport(format, notes, client.getTopology().getShardMap());
+        new ExportStream(exchange, client, export, ranges).start();
+    }
+}

@@ -1,0 +1,106 @@
+package dev.payoutdb.server.router.api.operator;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.router.api.http.ApiLimits;
+import dev.payoutdb.server.router.api.http.BufferBudget;
+import dev.payoutdb.server.router.api.http.Exchange;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Streams the payouts of consecutive ranges as one reply. It requests several ranges ahead, because a page costs a round
+ * trip to the primary and another to its witnesses. It requests a further page only when the socket has taken one.
+ */
+final class ExportStream {
+    private static final int MAX_PENDING_PAGE_COUNT = 8;
+    /** Outlasts a slow failover, and ends before the connection is closed as idle. */
+    private static final long PAGE_TIMEOUT_MS = 45_000;
+
+    private static final long USUAL_PAGE_BYTES = (long) ShardListing.NODE_PAGE_SIZE * BufferBudget.BYTES_PER_ITEM;
+
+    /** The payouts of {@code shard} that {@code listing} selects. */
+    record Range(int shard, PayoutListing listing) {}
+
+    private record PendingPage(Range range, Future<AdminReply> reply) {}
+
+    private final Exchange exchange;
+    private final AdminClient client;
+    private final PayoutExport export;
+    private final Iterator<Range> ranges;
+    private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
+
+    ExportStream(Exchange exchange, AdminClient client, PayoutExport export, List<Range> ranges) {
+        this.exchange = exchange;
+        this.client = client;
+        this.export = export;
+        this.ranges = ranges.iterator();
+    }
+
+    void start() throws IOException {
+        exchange.reserve(MAX_PENDING_PAGE_COUNT * USUAL_PAGE_BYTES);
+        exchange.startStream(export.getContentType());
+        writeNextPage();
+    }
+
+    private void writeNextPage() throws IOException {
+        while (pendingPages.size() < MAX_PENDING_PAGE_COUNT && ranges.hasNext()) {
+            pendingPages.addLast(requestPage(ranges.next()));
+        }
+        PendingPage page = pendingPages.pollFirst();
+        if (page == null) {
+            exchange.endStream(export.formatTrailer());
+        } else {
+            exchange.continueAfter(page.reply(), reply -> writePage(page.range(), reply));
+        }
+    }
+
+    private PendingPage requestPage(Range range) {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setListPayouts(range.listing().toBuilder().setLimit(ShardListing.NODE_PAGE_SIZE))
+                .build();
+        return new PendingPage(range, client.sendToPrimary(range.shard(), request, PAGE_TIMEOUT_MS));
+    }
+
+    private void writePage(Range range, AdminReply reply) throws IOException {
+        long excessBytes = reply.getPayoutsList().stream()
+                .mapToLong(BufferBudget::estimateExcessBytes)
+                .sum();
+        // The pending pages are assumed to have payouts as large as this one's.
+        exchange.renewReservation(MAX_PENDING_PAGE_COUNT * (USUAL_PAGE_BYTES + excessBytes));
+        PayoutListing listing = range.listing();
+        // A range without an end would follow new writes forever.
+        long throughPosition = listing.hasThroughPosition()
+                ? listing.getThroughPosition()
+                : reply.getApplied().getPosition();
+        if (reply.hasNextPosition() && reply.getNextPosition() < throughPosition) {
+            pendingPages.addFirst(requestPage(new Range(
+                    range.shard(),
+                    listing.toBuilder()
+                            .setAfterPosition(reply.getNextPosition())
+                            .setThroughPosition(throughPosition)
+                            .build())));
+        }
+        int count = (int) reply.getPayoutPositionsList().stream()
+                .filter(position -> position <= throughPosition)
+                .count();
+        writeSlices(reply.getPayoutsList().subList(0, count));
+    }
+
+    private void writeSlices(List<StoredPayout> payouts) throws IOException {
+        if (payouts.isEmpty()) {
+            exchange.runLater(this::writeNextPage);
+            return;
+        }
+        int count = Math.min(payouts.size(), ApiLimits.SLICE_ITEM_COUNT);
+        exchange.writeChunk(
+                export.formatPayouts(payouts.subList(0, count)),
+                () -> writeSlices(payouts.subList(count, payouts.size())));
+    }
+}

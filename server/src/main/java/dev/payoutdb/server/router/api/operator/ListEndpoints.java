@@ -1,0 +1,162 @@
+package dev.payoutdb.server.router.api.operator;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.proto.ActionListing;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.JsonValues;
+import dev.payoutdb.server.router.api.http.Query;
+import dev.payoutdb.server.router.api.operator.ShardListing.Entry;
+import dev.payoutdb.server.router.api.payouts.LedgerId;
+import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The operators' lists of payouts, ledger entries and recorded actions. */
+public final class ListEndpoints {
+    private static final List<PayoutState> STATES = List.of(
+            PayoutState.PENDING, PayoutState.UNCERTAIN, PayoutState.PAID, PayoutState.DECLINED, PayoutState.CANCELLED);
+
+    private final AdminClient client;
+    private final PayoutWriter payoutWriter;
+
+    public ListEndpoints(AdminClient client) {
+        this.client = client;
+        this.payoutWriter = new PayoutWriter(client.getTopology().getShardMap());
+    }
+
+    public void listPayouts(Exchange exchange) {
+        ShardListing.createForQuery(exchange, client, createPayoutSource(exchange.getQuery(), 0))
+                .reply(payoutWriter::write);
+    }
+
+    public void listLedgerEntries(Exchange exchange) {
+        LedgerId id = LedgerId.parse(
+                exchange.getPathParameter("id"), client.getTopology().getShardCount());
+        PayoutSource source = createPayoutSource(exchange.getQuery(), id.epoch());
+        new ShardListing<>(exchange, client, source, id.shard(), id.shard() + 1).reply(payoutWriter::write);
+    }
+
+    public void listOperatorActions(Exchange exchange) {
+        int newestCount = (int) exchange.getQuery()
+                .getLong("newest_per_shard", 1, ShardListing.NODE_PAGE_SIZE)
+                .orElse(0);
+        ShardListing.createForQuery(exchange, client, new ActionSource(newestCount))
+                .reply(ListEndpoints::writeAction);
+    }
+
+    private static PayoutSource createPayoutSource(Query query, long ledgerEpoch) {
+        return new PayoutSource(parseFilter(query).setLedgerEpoch(ledgerEpoch).build());
+    }
+
+    static PayoutListing.Builder parseFilter(Query query) {
+        PayoutListing.Builder filter = PayoutListing.newBuilder();
+        query.getEnum("state", STATES).ifPresent(filter::setState);
+        query.getEnum("status", LedgerWriter.STATUSES).ifPresent(filter::setGapStatus);
+        query.getPosition("through_position").ifPresent(filter::setThroughPosition);
+        return filter;
+    }
+
+    private static void writeAction(JsonGenerator json, ShardAction shardAction) throws IOException {
+        OperatorAction action = shardAction.stored().getAction();
+        int shard = shardAction.shard();
+        json.writeStartObject();
+        json.writeNumberField("shard", shard);
+        json.writeNumberField("position", shardAction.stored().getPosition());
+        JsonValues.writeTime(json, "recorded_at", shardAction.stored().getTimestampMs());
+        JsonValues.writeAttributionFields(json, action.getAttribution());
+        switch (action.getActionCase()) {
+            case RESOLVE -> {
+                json.writeStringField("action", "resolve");
+                json.writeStringField("idempotency_key", action.getResolve().getIdempotencyKey());
+                json.writeStringField(
+                        "state", JsonValues.getLabel(action.getResolve().getState()));
+                json.writeStringField("bank_confirmation", action.getResolve().getBankConfirmation());
+            }
+            case SET_OUTBOX_PAUSED ->
+                json.writeStringField("action", action.getSetOutboxPaused() ? "pause_outbox" : "resume_outbox");
+            case SIGN_OFF_LEDGER_EPOCH ->
+                writeLedgerAction(json, "sign_off", new LedgerId(shard, action.getSignOffLedgerEpoch()));
+            case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> {
+                writeLedgerAction(
+                        json,
+                        "settle_contradictions",
+                        new LedgerId(shard, action.getSettleContradictionsLedgerEpoch()));
+                if (action.hasWithholdKeys()) {
+                    JsonValues.writeStrings(
+                            json, "withhold_keys", action.getWithholdKeys().getIdempotencyKeysList());
+                }
+                if (action.getReleaseAccountIdsCount() > 0) {
+                    JsonValues.writeStrings(json, "release_accounts", action.getReleaseAccountIdsList());
+                }
+            }
+            case CONFIRM_FENCE_LEDGER_EPOCH ->
+                writeLedgerAction(json, "confirm_fence", new LedgerId(shard, action.getConfirmFenceLedgerEpoch()));
+            case ACTION_NOT_SET ->
+                throw new IllegalStateException("Unknown operator action on shard=%d at position=%d"
+                        .formatted(shard, shardAction.stored().getPosition()));
+        }
+        json.writeEndObject();
+    }
+
+    private static void writeLedgerAction(JsonGenerator json, String name, LedgerId id) throws IOException {
+        json.writeStringField("action", name);
+        json.writeStringField("ledger_id", id.toString());
+    }
+
+    private record PayoutSource(PayoutListing filter) implements ShardListing.Source<StoredPayout> {
+        @Override
+        public String getName() {
+            return "payouts %d %d %d"
+                    .formatted(filter.getLedgerEpoch(), filter.getStateValue(), filter.getGapStatusValue());
+        }
+
+        @Override
+        public AdminRequest createRequest(long afterPosition, int limit) {
+            return AdminRequest.newBuilder()
+                    .setListPayouts(
+                            filter.toBuilder().setAfterPosition(afterPosition).setLimit(limit))
+                    .build();
+        }
+
+        @Override
+        public List<Entry<StoredPayout>> getEntries(int shard, AdminReply reply) {
+            return IntStream.range(0, reply.getPayoutsCount())
+                    .mapToObj(index -> new Entry<>(reply.getPayoutPositions(index), reply.getPayouts(index)))
+                    .toList();
+        }
+    }
+
+    private record ShardAction(int shard, StoredOperatorAction stored) {}
+
+    private record ActionSource(int newestCount) implements ShardListing.Source<ShardAction> {
+        @Override
+        public String getName() {
+            return "actions " + newestCount;
+        }
+
+        @Override
+        public AdminRequest createRequest(long afterPosition, int limit) {
+            return AdminRequest.newBuilder()
+                    .setListActions(ActionListing.newBuilder()
+                            .setNewestCount(newestCount)
+                            .setAfterPosition(afterPosition)
+                            .setLimit(limit))
+                    .build();
+        }
+
+        @Override
+        public List<Entry<ShardAction>> getEntries(int shard, AdminReply reply) {
+            return reply.getActionsList().stream()
+                    .map(action -> new Entry<>(action.getPosition(), new ShardAction(shard, action)))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package dev.payoutdb.server.router.api.operator;
+
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.server.router.Precondition;
+import dev.payoutdb.server.router.api.http.ApiLimits;
+import dev.payoutdb.server.router.api.http.BodyReader;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Exchange.Continuation;
+import dev.payoutdb.server.router.api.http.JsonBody;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** A JSON object in the body of an operator action. Unknown fields are refused, and null is the same as absent. */
+final class OperatorRequest {
+    /** Enough for the largest bulk resolution. It bounds the size of the parsed tree. */
+    private static final int MAX_TOKEN_COUNT = 15 * ApiLimits.MAX_ITEM_COUNT;
+
+    private static final ObjectMapper JSON = new ObjectMapper(JsonBody.FACTORY
+                    .rebuild()
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(ApiLimits.MAX_NESTING_DEPTH)
+                            .maxTokenCount(MAX_TOKEN_COUNT)
+                            .build())
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    /** The fields of a request that takes a {@link Precondition}. */
+    static final List<String> PRECONDITION_FIELDS = List.of("reason", "expected_version", "elapsed_ms");
+
+    private static final long MAX_ELAPSED_MS = Integer.MAX_VALUE;
+
+    private final JsonNode object;
+
+    private OperatorRequest(JsonNode object, List<String> knownFields) {
+        if (!object.isObject()
+                || !object.properties().stream().allMatch(field -> knownFields.contains(field.getKey()))) {
+            throw new Problem(
+                    ProblemCode.INVALID_REQUEST, "Expected a JSON object with only the fields " + knownFields);
+        }
+        this.object = object;
+    }
+
+    static void read(
+            Exchange exchange, int maxBytes, List<String> knownFields, Continuation<OperatorRequest> continuation) {
+        BodyReader.read(
+                exchange, maxBytes, body -> continuation.accept(new OperatorRequest(JSON.readTree(body), knownFields)));
+    }
+
+    /** Reads a body that has only a reason. */
+    static void readAttribution(Exchange exchange, Continuation<Attribution> continuation) {
+        read(
+                exchange,
+                ApiLimits.MAX_SINGLE_BODY_BYTES,
+                List.of("reason"),
+                request -> continuation.accept(request.getAttribution(exchange)));
+    }
+
+    /** Returns the name of the exchange's credential, with the required reason. */
+    Attribution getAttribution(Exchange exchange) {
+        return Attribution.newBuilder()
+                .setActor(exchange.getCredential().name())
+                .setReason(getText("reason"))
+                .build();
+    }
+
+    Precondition getPrecondition() {
+        long elapsedMs = hasField("elapsed_ms") ? getLong("elapsed_ms") : 0;
+        if (elapsedMs > MAX_ELAPSED_MS) {
+            throw Problem.createInvalidField("elapsed_ms", "must be at most " + MAX_ELAPSED_MS);
+        }
+        return new Precondition(
+                hasField("expected_version") ? OptionalLong.of(getLong("expected_version")) : OptionalLong.empty(),
+                elapsedMs);
+    }
+
+    boolean hasField(String field) {
+        return object.hasNonNull(field);
+    }
+
+    String getText(String field) {
+        String text = object.path(field).textValue();
+        if (text == null || text.isBlank() || text.codePointCount(0, text.length()) > ApiLimits.MAX_REASON_LENGTH) {
+            throw Problem.createInvalidField(
+                    field, "must be a string of 1 to " + ApiLimits.MAX_REASON_LENGTH + " characters that is not blank");
+        }
+        return text;
+    }
+
+    /** Returns a string whose content the caller validates. */
+    String getString(String field) {
+        String text = object.path(field).textValue();
+        if (text == null) {
+            throw Problem.createInvalidField(field, "must be a string");
+        }
+        return text;
+    }
+
+    /** Returns an array of strings whose content the caller validates, or an empty list if the field is absent. */
+    List<String> getStrings(String field) {
+        JsonNode array = object.path(field);
+        if (hasField(field) && !(array.isArray() && array.valueStream().allMatch(JsonNode::isTextual))) {
+            throw Problem.createInvalidField(field, "must be an array of strings");
+        }
+        return array.valueStream().map(JsonNode::textValue).toList();
+    }
+
+    long getLong(String field) {
+        JsonNode value = object.path(field);
+        if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 0) {
+            throw Problem.createInvalidField(field, "must be an integer of at least 0");
+        }
+        return value.longValue();
+    }
+
+    boolean getBoolean(String field) {
+        if (hasField(field) && !object.get(field).isBoolean()) {
+            throw Problem.createInvalidField(field, "must be true or false");
+        }
+        return object.path(field).booleanValue();
+    }
+
+    List<OperatorRequest> getObjects(String field, List<String> knownFields) {
+        JsonNode array = object.path(field);
+        if (!array.isArray() || array.isEmpty() || array.size() > ApiLimits.MAX_ITEM_COUNT) {
+            throw Problem.createInvalidField(field, "must be an array of 1 to " + ApiLimits.MAX_ITEM_COUNT + " items");
+        }
+        return array.valueStream()
+                .map(item -> new OperatorRequest(item, knownFields))
+                .toList();
+    }
+}

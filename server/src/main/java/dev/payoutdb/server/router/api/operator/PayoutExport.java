@@ -1,0 +1,201 @@
+package dev.payoutdb.server.router.api.operator;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.core.text.ControlCharacters;
+import dev.payoutdb.core.text.CsvCells;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.router.api.http.JsonValues;
+import dev.payoutdb.server.router.api.payouts.LedgerId;
+import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Formats payouts, one on each line, then their totals, and then a line with the SHA-256 digest of all bytes before it. */
+final class PayoutExport {
+    /** The last two columns are empty. An operator fills them in for {@code uncertain resolve}. */
+    private static final String[] COLUMNS = {
+        "idempotency_key", "account_id", "amount", "currency", "status", "state", "receipt_id", "holder_name",
+        "account_number", "reference", "ledger_ids", "sources", "shard", "version", "created_at", "resolve_as",
+        "bank_confirmation"
+    };
+
+    enum Format {
+        CSV,
+        JSONL
+    }
+
+    private record Group(GapStatus status, PayoutState state, String currency) {}
+
+    private record Sum(long count, BigInteger amountMinor) {
+        Sum add(Sum other) {
+            return new Sum(count + other.count, amountMinor.add(other.amountMinor));
+        }
+    }
+
+    private final Format format;
+    private final List<String> notes;
+    private final ShardMap shardMap;
+    private final PayoutWriter payoutWriter;
+    private final Hasher hasher = Hashing.sha256().newHasher();
+    private final Map<Group, Sum> sums = new TreeMap<>(
+            Comparator.comparing(Group::status).thenComparing(Group::state).thenComparing(Group::currency));
+    private final StringBuilder lines = new StringBuilder();
+    private long payoutCount;
+
+    /** {@code notes} say what is exported. They have no quotes. */
+    PayoutExport(Format format, List<String> notes, ShardMap shardMap) {
+        this.format = format;
+        this.notes = notes;
+        this.shardMap = shardMap;
+        this.payoutWriter = new PayoutWriter(shardMap);
+        if (format == Format.CSV) {
+            lines.append(CsvCells.BYTE_ORDER_MARK).append(CsvCells.formatRow(COLUMNS));
+        }
+    }
+
+    String getContentType() {
+        return format == Format.CSV ? "text/csv; charset=utf-8" : "application/jsonl";
+    }
+
+    /** Returns the next bytes of the export. */
+    Buffer formatPayouts(List<StoredPayout> payouts) throws IOException {
+        for (StoredPayout payout : payouts) {
+            sums.merge(
+                    new Group(
+                            payout.getGapStatus(),
+                            payout.getState(),
+                            payout.getEvidence().getCurrency()),
+                    new Sum(1, BigInteger.valueOf(payout.getEvidence().getAmountMinor())),
+                    Sum::add);
+            if (format == Format.CSV) {
+                appendCsvRow(payout);
+            } else {
+                appendJsonLine(json -> payoutWriter.writeFields(json, payout));
+            }
+        }
+        payoutCount += payouts.size();
+        return Buffer.buffer(takeHashedLines());
+    }
+
+    /** Returns the last bytes of the export. */
+    Buffer formatTrailer() throws IOException {
+        if (format == Format.CSV) {
+            appendCsvSummary();
+        } else {
+            appendJsonLine(this::writeJsonSummary);
+        }
+        Buffer trailer = Buffer.buffer(takeHashedLines());
+        String digest = hasher.hash().toString();
+        if (format == Format.CSV) {
+            appendTrailerRow("sha256", digest);
+        } else {
+            appendJsonLine(json -> json.writeStringField("sha256", digest));
+        }
+        return trailer.appendString(lines.toString());
+    }
+
+    private byte[] takeHashedLines() {
+        byte[] bytes = lines.toString().getBytes(StandardCharsets.UTF_8);
+        lines.setLength(0);
+        hasher.putBytes(bytes);
+        return bytes;
+    }
+
+    private void appendJsonLine(JsonValues.Content fields) throws IOException {
+        StringWriter line = new StringWriter();
+        try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(line)) {
+            json.writeStartObject();
+            fields.write(json);
+            json.writeEndObject();
+        }
+        lines.append(ControlCharacters.escape(line.toString())).append('\n');
+    }
+
+    private void writeJsonSummary(JsonGenerator json) throws IOException {
+        json.writeObjectFieldStart("summary");
+        json.writeNumberField("count", payoutCount);
+        JsonValues.writeArray(json, "totals", List.copyOf(sums.entrySet()), (_, entry) -> {
+            Total total = Total.newBuilder()
+                    .setGapStatus(entry.getKey().status())
+                    .setState(entry.getKey().state())
+                    .setCurrency(entry.getKey().currency())
+                    .setCount(entry.getValue().count())
+                    .build();
+            JsonValues.writeTotal(json, total, entry.getValue().amountMinor());
+        });
+        JsonValues.writeStrings(json, "notes", notes);
+        json.writeEndObject();
+    }
+
+    private void appendCsvSummary() {
+        notes.forEach(note -> appendTrailerRow("note", note));
+        sums.forEach((group, sum) -> appendTrailerRow(
+                "total",
+                "status=%s state=%s count=%s amount=%s currency=%s"
+                        .formatted(
+                                formatStatus(group.status(), "none"),
+                                JsonValues.getLabel(group.state()),
+                                sum.count(),
+                                JsonValues.formatAmount(sum.amountMinor(), group.currency()),
+                                group.currency())));
+        appendTrailerRow("count", Long.toString(payoutCount));
+    }
+
+    /** Leaves the amount column empty, so that its sum in a spreadsheet is right. */
+    private void appendTrailerRow(String label, String text) {
+        lines.append(CsvCells.TRAILER_PREFIX + label + ",\"" + text + '"' + ",".repeat(COLUMNS.length - 2) + "\r\n");
+    }
+
+    private void appendCsvRow(StoredPayout payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), payout.getBody());
+        int shard = shardMap.getAccountShard(evidence.getAccountId());
+        boolean isInLedger = payout.getGapStatus() != GapStatus.GAP_STATUS_UNSPECIFIED;
+        lines.append(CsvCells.formatRow(
+                CsvCells.quoteText(evidence.getIdempotencyKey()),
+                CsvCells.quoteText(evidence.getAccountId()),
+                JsonValues.formatAmount(BigInteger.valueOf(evidence.getAmountMinor()), evidence.getCurrency()),
+                evidence.getCurrency(),
+                formatStatus(payout.getGapStatus(), ""),
+                JsonValues.getLabel(payout.getState()),
+                CsvCells.quoteText(payout.getReceiptId()),
+                CsvCells.quoteText(request.getDestination().getHolderName()),
+                payout.getBody().isEmpty()
+                        ? ""
+                        : CsvCells.quoteText(PayoutWriter.maskAccountNumber(
+                                request.getDestination().getAccountNumber())),
+                CsvCells.quoteText(request.getReference()),
+                payout.getLedgersList().stream()
+                        .map(ledger -> new LedgerId(shard, ledger.getLedgerEpoch()).toString())
+                        .collect(Collectors.joining(" ")),
+                isInLedger ? CsvCells.quoteText(payout.getGapSource()) : "",
+                Integer.toString(shard),
+                Long.toString(payout.getVersion()),
+                Instant.ofEpochMilli(payout.getCreatedAtMs()).toString(),
+                "",
+                ""));
+    }
+
+    private static String formatStatus(GapStatus status, String absentLabel) {
+        return status == GapStatus.GAP_STATUS_UNSPECIFIED ? absentLabel : JsonValues.getLabel(status);
+    }
+}

@@ -1,0 +1,223 @@
+package dev.payoutdb.server.router.api.operator;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.LedgerView;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PromotionRequest;
+import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.router.NodeReport;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.http.ApiLimits;
+import dev.payoutdb.server.router.api.http.Cursors;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
+import dev.payoutdb.server.router.api.payouts.LedgerId;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Shows the shards, moves their primaries, and pauses their outboxes. */
+public final class ShardEndpoints {
+    private static final long PROMOTION_TIMEOUT_MS = 30_000;
+    private static final long PROMOTION_POLL_INTERVAL_MS = 25;
+    private static final String LIST_NAME = "shards";
+    private static final List<String> SWITCHOVER_FIELDS = List.of("expected_epoch", "reason", "target");
+    private static final List<String> FAILOVER_FIELDS =
+            List.of("expected_epoch", "reason", "target", "force", "statement", "witness_group");
+
+    private final AdminClient client;
+    private final Router router;
+
+    public ShardEndpoints(AdminClient client, Router router) {
+        this.client = client;
+        this.router = router;
+    }
+
+    public void listShards(Exchange exchange) {
+        Topology topology = client.getTopology();
+        String cursor = Cursors.decode(LIST_NAME, exchange.getQuery());
+        int firstShard = cursor == null ? 0 : (int) Cursors.parseNumber(cursor, 0, topology.getShardCount() - 1);
+        int endShard = Math.min(
+                topology.getShardCount(), firstShard + exchange.getQuery().getLimit());
+        String nextCursor =
+                endShard == topology.getShardCount() ? null : Cursors.encode(LIST_NAME, Integer.toString(endShard));
+        exchange.continueAfter(
+                Future.all(IntStream.range(firstShard, endShard)
+                        .mapToObj(this::readCurrentView)
+                        .toList()),
+                views -> exchange.replyArray(
+                        "data",
+                        views.<ShardView>list(),
+                        (json, view) -> view.write(json, topology),
+                        json -> json.writeStringField("next_cursor", nextCursor)));
+    }
+
+    public void getShard(Exchange exchange) {
+        exchange.continueAfter(
+                readCurrentView(client.getPathShard(exchange)),
+                view -> exchange.reply(200, json -> view.write(json, client.getTopology())));
+    }
+
+    public void setOutboxPaused(Exchange exchange, boolean paused) {
+        int shard = client.getPathShard(exchange);
+        List<String> fields = paused ? List.of("reason") : OperatorRequest.PRECONDITION_FIELDS;
+        OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, fields, request -> {
+            OperatorAction action = OperatorAction.newBuilder()
+                    .setAttribution(request.getAttribution(exchange))
+                    .setSetOutboxPaused(paused)
+                    .build();
+            exchange.continueAfter(
+                    client.performAction(exchange, shard, action, request.getPrecondition()),
+                    result -> exchange.replyObject(json -> {
+                        json.writeNumberField("shard", shard);
+                        json.writeBooleanField("outbox_paused", paused);
+                        json.writeNumberField("pause_version", result.getPauseVersion());
+                    }));
+        });
+    }
+
+    public void switchOver(Exchange exchange) {
+        int shard = client.getPathShard(exchange);
+        OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, SWITCHOVER_FIELDS, request -> {
+            PromotionRequest promotion = parsePromotion(exchange, shard, request);
+            AdminRequest switchover =
+                    AdminRequest.newBuilder().setSwitchover(promotion).build();
+            replyAfterPromotion(
+                    exchange, shard, promotion, client.sendToPrimary(shard, switchover, PROMOTION_TIMEOUT_MS));
+        });
+    }
+
+    public void failOver(Exchange exchange) {
+        int shard = client.getPathShard(exchange);
+        OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, FAILOVER_FIELDS, request -> {
+            PromotionRequest promotion = parsePromotion(exchange, shard, request);
+            AdminRequest failover =
+                    AdminRequest.newBuilder().setFailover(promotion).build();
+            replyAfterPromotion(
+                    exchange, shard, promotion, client.sendToNode(chooseTarget(shard, promotion), failover));
+        });
+    }
+
+    private PromotionRequest parsePromotion(Exchange exchange, int shard, OperatorRequest request) {
+        PromotionRequest.Builder promotion = PromotionRequest.newBuilder()
+                .setExpectedEpoch(request.getLong("expected_epoch"))
+                .setAttribution(request.getAttribution(exchange));
+        if (request.hasField("target")) {
+            List<String> nodeNames = client.getTopology().getNodes(shard).stream()
+                    .map(ProcessSpec::name)
+                    .toList();
+            promotion.setTarget(request.getString("target"));
+            if (!nodeNames.contains(promotion.getTarget())) {
+                throw Problem.createInvalidField("target", "must be one of " + nodeNames);
+            }
+        }
+        if (request.getBoolean("force")) {
+            parseForce(request, promotion);
+        } else if (request.hasField("statement") || request.hasField("witness_group")) {
+            throw Problem.createInvalidField("force", "must be true to use statement or witness_group");
+        }
+        // The target checks the epoch too, but a lagging target may not know the newest one.
+        long epoch = getView(shard).getEpoch();
+        if (epoch > promotion.getExpectedEpoch()) {
+            throw new Problem(
+                    ProblemCode.VERSION_CONFLICT,
+                    "Shard %d has epoch=%d, not expected_epoch=%d."
+                            .formatted(shard, epoch, promotion.getExpectedEpoch()));
+        }
+        return promotion.build();
+    }
+
+    private void parseForce(OperatorRequest request, PromotionRequest.Builder promotion) {
+        promotion
+                .setForce(true)
+                .getAttributionBuilder()
+                .setReason(request.getText("reason") + "\nStatement: " + request.getText("statement"));
+        if (request.hasField("witness_group")) {
+            promotion.setWitnessGroup(request.getText("witness_group"));
+            if (client.getTopology().getWitnesses(promotion.getWitnessGroup()).isEmpty()) {
+                throw Problem.createInvalidField("witness_group", "must be a witness group of the topology");
+            }
+        }
+    }
+
+    private ProcessSpec chooseTarget(int shard, PromotionRequest promotion) {
+        if (!promotion.getTarget().isEmpty()) {
+            return client.getTopology().getProcess(promotion.getTarget());
+        }
+        ShardView view = getView(shard);
+        return (promotion.getForce() ? view.findForcedFailoverTarget() : view.findFailoverTarget())
+                .map(NodeReport::process)
+                .orElseThrow(() -> new Problem(
+                                ProblemCode.SHARD_UNAVAILABLE, "This router reaches no follower of shard " + shard)
+                        .setUnavailableShard(shard));
+    }
+
+    private void replyAfterPromotion(
+            Exchange exchange, int shard, PromotionRequest promotion, Future<AdminReply> accepted) {
+        long deadlineMs = client.getMonotonicMillis() + PROMOTION_TIMEOUT_MS;
+        exchange.continueAfter(
+                accepted.compose(_ -> awaitPromotion(shard, promotion.getExpectedEpoch(), deadlineMs)),
+                ledger -> exchange.replyObject(json -> {
+                    json.writeNumberField("shard", shard);
+                    json.writeNumberField("old_epoch", promotion.getExpectedEpoch());
+                    json.writeNumberField("epoch", ledger.getNewEpoch());
+                    json.writeStringField("primary", ledger.getStart().getPrimary());
+                    json.writeStringField("ledger_id", new LedgerId(shard, ledger.getNewEpoch()).toString());
+                }));
+    }
+
+    /**
+     * Waits for a newer epoch whose ledger has a promotion time. A new primary alone is not enough: until it has fenced
+     * the gateways, they may still send the old primary's batches.
+     */
+    private Future<StoredLedger> awaitPromotion(int shard, long oldEpoch, long deadlineMs) {
+        Promise<StoredLedger> promise = Promise.promise();
+        pollPromotion(shard, oldEpoch, deadlineMs, promise);
+        return promise.future();
+    }
+
+    private void pollPromotion(int shard, long oldEpoch, long deadlineMs, Promise<StoredLedger> promise) {
+        findPromotedLedger(shard, oldEpoch).onSuccess(ledger -> {
+            if (ledger.isPresent()) {
+                promise.complete(ledger.get());
+            } else if (client.getMonotonicMillis() < deadlineMs) {
+                client.delay(PROMOTION_POLL_INTERVAL_MS)
+                        .onSuccess(_ -> pollPromotion(shard, oldEpoch, deadlineMs, promise));
+            } else {
+                String detail = "Shard %d reported no promotion within %d ms. It may still complete."
+                        .formatted(shard, PROMOTION_TIMEOUT_MS);
+                promise.fail(new Problem(ProblemCode.SHARD_UNAVAILABLE, detail)
+                        .setUnavailableShard(shard)
+                        .markOutcomeUnknown());
+            }
+        });
+    }
+
+    private Future<Optional<StoredLedger>> findPromotedLedger(int shard, long oldEpoch) {
+        long epoch = getView(shard).getEpoch();
+        if (epoch <= oldEpoch) {
+            return Future.succeededFuture(Optional.empty());
+        }
+        return client.sendToPrimary(shard, AdminClient.LIST_LEDGERS, AdminClient.TIMEOUT_MS)
+                .map(reply -> LedgerEndpoints.findLedger(reply, epoch)
+                        .map(LedgerView::getLedger)
+                        .filter(ledger -> ledger.getPromotedAtMs() != 0))
+                .otherwise(Optional.empty());
+    }
+
+    /** A polled status is up to seconds old, and would understate the payouts at risk during a burst. */
+    private Future<ShardView> readCurrentView(int shard) {
+        return Future.future(promise -> router.awaitPrimaryStatus(
+                shard, status -> promise.complete(new ShardView(shard, router.getNodeReports(shard), status))));
+    }
+
+    private ShardView getView(int shard) {
+        return new ShardView(shard, router.getNodeReports(shard), Optional.empty());
+    }
+}

@@ -1,0 +1,229 @@
+package dev.payoutdb.server.router.api.payouts;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.PayoutPage;
+import dev.payoutdb.server.router.ReadOptions;
+import dev.payoutdb.server.router.Response;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.server.router.api.http.ApiLimits;
+import dev.payoutdb.server.router.api.http.BodyReader;
+import dev.payoutdb.server.router.api.http.Cursors;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Exchange.Continuation;
+import dev.payoutdb.server.router.api.http.Item;
+import dev.payoutdb.server.router.api.http.JsonBody;
+import dev.payoutdb.server.router.api.http.JsonValues;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.Query;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Writes and reads of payouts and accounts. These are the hot paths. */
+public final class ClientEndpoints {
+    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+
+    private final Environment environment;
+    private final Router router;
+    private final ShardMap shardMap;
+    private final PayoutWriter payoutWriter;
+    private final ReadAdmission admission;
+
+    public ClientEndpoints(Environment environment, Router router) {
+        this.environment = environment;
+        this.router = router;
+        this.shardMap = environment.getTopology().getShardMap();
+        this.payoutWriter = new PayoutWriter(shardMap);
+        this.admission = new ReadAdmission(environment.loop(), router::getPendingQueryCount);
+    }
+
+    public void createPayout(Exchange exchange) {
+        List<String> keyHeaders = exchange.getRequest().headers().getAll(IDEMPOTENCY_KEY);
+        if (keyHeaders.size() > 1) {
+            throw Problem.createInvalidField("idempotency_key", "is in more than one Idempotency-Key header");
+        }
+        String headerKey = keyHeaders.isEmpty() ? null : Query.decodeUtf8("idempotency_key", keyHeaders.getFirst());
+        BodyReader.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, body -> {
+            PayoutRequest request = JsonBody.readValue(body, parser -> PayoutJson.readRequest(parser, headerKey));
+            router.writePayouts(List.of(request), exchange.getToken(), exchange.createCallback(response -> {
+                exchange.setToken(response.token());
+                WrittenPayout written = Item.from(response.results().getFirst()).getOrThrow();
+                exchange.reply(written.replayed() ? 200 : 201, json -> writeWrittenPayout(json, written));
+            }));
+        });
+    }
+
+    public void createPayoutBatch(Exchange exchange) {
+        BodyReader.read(
+                exchange,
+                ApiLimits.MAX_BATCH_BODY_BYTES,
+                body -> JsonBody.readArray(
+                        exchange, body, "payouts", ClientEndpoints::readPayoutItem, items -> write(exchange, items)));
+    }
+
+    private void write(Exchange exchange, List<Item<PayoutRequest>> items) {
+        if (items.isEmpty()) {
+            throw Problem.createInvalidField("payouts", "must have at least 1 item");
+        }
+        ClientEndpoints.<PayoutRequest, WrittenPayout>callBatch(
+                exchange,
+                items,
+                (requests, callback) -> router.writePayouts(requests, exchange.getToken(), callback),
+                results -> Item.replyResults(exchange, results, this::writeWrittenPayout));
+    }
+
+    private static Item<PayoutRequest> readPayoutItem(JsonParser parser) throws IOException {
+        try {
+            return Item.succeed(PayoutJson.readRequest(parser));
+        } catch (InvalidPayoutException e) {
+            return Item.fail(Problem.from(e));
+        }
+    }
+
+    private void writeWrittenPayout(JsonGenerator json, WrittenPayout written) throws IOException {
+        json.writeStartObject();
+        payoutWriter.writeFields(json, written.payout());
+        json.writeBooleanField("replayed", written.replayed());
+        json.writeEndObject();
+    }
+
+    public void getPayout(Exchange exchange) throws InvalidPayoutException {
+        String key = exchange.getPathParameter("idempotency_key");
+        PayoutValidator.validateKey("idempotency_key", key);
+        String accountId = exchange.getQuery().getString("account_id");
+        if (accountId != null) {
+            PayoutValidator.validateAccountId("account_id", accountId);
+        }
+        ReadOptions options = createReadOptions(exchange);
+        Consumer<Response<StoredPayout>> callback =
+                createReadCallback(exchange, payout -> exchange.reply(200, json -> payoutWriter.write(json, payout)));
+        admitRead(exchange, 1, () -> router.readPayout(key, accountId, options, callback));
+    }
+
+    private void admitRead(Exchange exchange, int rowCount, Exchange.Step read) {
+        if (environment.getSetting(Setting.PRIMARY_READ_SHARE_PERCENT) == 0) {
+            exchange.run(read);
+        } else {
+            admission.submit(rowCount, () -> exchange.run(read), exchange::fail);
+        }
+    }
+
+    public void lookUpPayouts(Exchange exchange) {
+        ReadOptions options = createReadOptions(exchange);
+        Continuation<List<Item<StoredPayout>>> reply = results -> {
+            exchange.reserveLargePayouts(Item.getValues(results).stream());
+            Item.replyResults(exchange, results, payoutWriter::write);
+        };
+        BiConsumer<List<String>, Consumer<BatchResponse<StoredPayout>>> read =
+                (keys, callback) -> admitRead(exchange, keys.size(), () -> router.readPayouts(keys, options, callback));
+        Continuation<List<Item<String>>> lookUp = items -> callBatch(exchange, items, read, reply);
+        BodyReader.read(
+                exchange,
+                ApiLimits.MAX_BATCH_BODY_BYTES,
+                body -> JsonBody.readArray(exchange, body, "idempotency_keys", ClientEndpoints::readKeyItem, lookUp));
+    }
+
+    private static Item<String> readKeyItem(JsonParser parser) throws IOException {
+        if (parser.currentToken() != JsonToken.VALUE_STRING) {
+            throw Problem.createInvalidField("idempotency_keys", "must contain only strings");
+        }
+        String key = parser.getText();
+        try {
+            PayoutValidator.validateKey("idempotency_key", key);
+            return Item.succeed(key);
+        } catch (InvalidPayoutException e) {
+            return Item.fail(Problem.from(e));
+        }
+    }
+
+    /** Passes the valid items to {@code call}, and continues with its results among the problems of the others. */
+    private static <T, R> void callBatch(
+            Exchange exchange,
+            List<Item<T>> items,
+            BiConsumer<List<T>, Consumer<BatchResponse<R>>> call,
+            Continuation<List<Item<R>>> continuation) {
+        exchange.reserveItems(items.size());
+        Consumer<BatchResponse<R>> callback = exchange.createCallback(response -> {
+            exchange.setToken(response.token());
+            exchange.setServedBy(response.servedBy());
+            continuation.accept(Item.mergeResults(items, response.results()));
+        });
+        List<T> values = Item.getValues(items);
+        if (values.isEmpty()) {
+            callback.accept(new BatchResponse<>(List.of(), exchange.getToken(), ""));
+        } else {
+            call.accept(values, callback);
+        }
+    }
+
+    public void getAccount(Exchange exchange) throws InvalidPayoutException {
+        String accountId = getAccountId(exchange);
+        ReadOptions options = createReadOptions(exchange);
+        Consumer<Response<StoredAccount>> callback = createReadCallback(
+                exchange,
+                account -> exchange.replyObject(json -> {
+                    json.writeStringField("account_id", accountId);
+                    json.writeNumberField("shard", shardMap.getAccountShard(accountId));
+                    json.writeNumberField("payout_count", account.getPayoutCount());
+                    JsonValues.writeArray(json, "totals", account.getTotalsList(), JsonValues::writeTotal);
+                }));
+        admitRead(exchange, 1, () -> router.readAccount(accountId, options, callback));
+    }
+
+    public void listAccountPayouts(Exchange exchange) throws InvalidPayoutException {
+        String accountId = getAccountId(exchange);
+        String listName = "account " + accountId;
+        int limit = exchange.getQuery().getLimit();
+        exchange.reserveItems(limit);
+        String cursor = Cursors.decode(listName, exchange.getQuery());
+        ReadOptions options = createReadOptions(exchange);
+        Consumer<Response<PayoutPage>> callback = createReadCallback(exchange, page -> {
+            exchange.reserveLargePayouts(page.payouts().stream());
+            String nextKey = page.nextCursor();
+            String nextCursor = nextKey == null ? null : Cursors.encode(listName, nextKey);
+            exchange.replyArray(
+                    "data",
+                    page.payouts(),
+                    payoutWriter::write,
+                    json -> json.writeStringField("next_cursor", nextCursor));
+        });
+        admitRead(exchange, limit, () -> router.listAccountPayouts(accountId, cursor, limit, options, callback));
+    }
+
+    private static String getAccountId(Exchange exchange) throws InvalidPayoutException {
+        String accountId = exchange.getPathParameter("account_id");
+        PayoutValidator.validateAccountId("account_id", accountId);
+        return accountId;
+    }
+
+    private static ReadOptions createReadOptions(Exchange exchange) {
+        return new ReadOptions(exchange.getToken(), exchange.getQuery().getMaxStalenessMs());
+    }
+
+    private static <T> Consumer<Response<T>> createReadCallback(Exchange exchange, Continuation<T> continuation) {
+        return exchange.createCallback(response -> {
+            exchange.setToken(response.token());
+            exchange.setServedBy(response.servedBy());
+            switch (response.result()) {
+                case Result.Success<T>(T value) -> continuation.accept(value);
+                case Result.Failure<T> failure -> exchange.fail(Problem.from(failure.error()));
+            }
+        });
+    }
+}

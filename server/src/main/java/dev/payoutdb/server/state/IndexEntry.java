@@ -1,4 +1,0 @@
-package dev.payoutdb.server.state;
-
-/** A payout's key, under the position by which an index orders it. */
-public record IndexEntry(long position, String idempotencyKey) {}

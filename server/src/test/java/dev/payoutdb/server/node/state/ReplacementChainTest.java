@@ -1,0 +1,79 @@
+package dev.payoutdb.server.node.state;
+
+import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
+import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
+import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
+import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
+import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** "second" replaces "first", an operator has cancelled both, and "third" replaces "second". */
+class ReplacementChainTest {
+    private KeyValueStore store;
+    private ShardState state;
+
+    @BeforeEach
+    void cancelTwoPayouts(@TempDir Path directory) {
+        store = RocksKeyValueStore.open(directory);
+        state = new ShardState(store, "cluster", 0);
+        applyPayout(state, "first", "");
+        loseAndCancel("first");
+        applyPayout(state, "second", "first");
+        loseAndCancel("second");
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void cancelsAReplacementThatCommitsAfterTheFirstPayoutsReceipt() {
+        applyReceipt(state, "first", false);
+        applyPayout(state, "third", "second");
+        assertThat(state.getPayout("third").getState()).isEqualTo(PayoutState.CANCELLED);
+    }
+
+    @Test
+    void cancelsAReplacementWhoseBatchIsAbandonedAfterTheFirstPayoutsReceipt() {
+        applyPayout(state, "third", "second");
+        long batchPosition = applyBatch(state, "third");
+        applyReceipt(state, "first", false);
+        applyOutcome(state, batchPosition, Disposition.ABANDONED);
+        assertThat(state.getPayout("third").getState()).isEqualTo(PayoutState.CANCELLED);
+    }
+
+    @Test
+    void keepsAReplacementIfTheFirstPayoutWasDeclined() {
+        applyReceipt(state, "first", true);
+        applyPayout(state, "third", "second");
+        applyOutcome(state, applyBatch(state, "third"), Disposition.ABANDONED);
+        assertThat(PayoutRules.isSendable(state.getPayout("third"))).isTrue();
+    }
+
+    private void loseAndCancel(String key) {
+        applyOutcome(state, applyBatch(state, key), Disposition.CLOSED);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOperatorAction(OperatorAction.newBuilder()
+                                .setResolve(Resolution.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setExpectedVersion(state.getPayout(key).getVersion())
+                                        .setState(PayoutState.CANCELLED))));
+        assertThat(state.getPayout(key).getState()).isEqualTo(PayoutState.CANCELLED);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.payoutdb.server.node.state;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.Receipt;
+import java.util.List;
+
+final class TestRecords {
+    private TestRecords() {}
+
+    /** Applies {@code record} as the next chunk. An epoch start begins the next epoch. */
+    static void applyRecord(ShardState state, LogRecord.Builder record) {
+        long epoch = state.getApplied().getEpoch();
+        LogChunk chunk = LogChunk.newBuilder()
+                .setEpoch(record.hasEpochStart() ? epoch + 1 : Math.max(1, epoch))
+                .setFirstPosition(state.getApplied().getPosition() + 1)
+                .setRecordCount(1)
+                .setTimestampMs(1)
+                .build();
+        ParsedChunk parsed = new ParsedChunk(chunk, List.of(record.build()), List.of(ByteString.copyFromUtf8("body")));
+        RecordApplier applier = new RecordApplier(state);
+        boolean isApplied;
+        do {
+            isApplied = applier.applyChunk(parsed);
+        } while (!isApplied);
+    }
+
+    static void applyPayout(ShardState state, String key, String replaces) {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(PayoutEvidence.newBuilder()
+                                .setIdempotencyKey(key)
+                                .setAccountId("account")
+                                .setAmountMinor(100)
+                                .setCurrency("USD")
+                                .setReplaces(replaces)));
+    }
+
+    static long applyBatch(ShardState state, String key) {
+        applyRecord(
+                state, LogRecord.newBuilder().setBatch(OutboxBatch.newBuilder().addIdempotencyKeys(key)));
+        return state.getApplied().getPosition();
+    }
+
+    static void applyOutcome(ShardState state, long batchPosition, Disposition disposition) {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOutcome(BatchOutcome.newBuilder()
+                                .setBatchPosition(batchPosition)
+                                .setDisposition(disposition)));
+    }
+
+    static void applyReceipt(ShardState state, String key, boolean declined) {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOutcome(BatchOutcome.newBuilder()
+                                .addReceipts(Receipt.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setReceiptId("receipt")
+                                        .setDeclined(declined))));
+    }
+}
