@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** A node's time as the standby or a replica: it reports to the primary, and copies its log. */
-final class Follower {
+final class Follower implements NodeRole {
     private static final long REPORT_INTERVAL_MS = 200;
     private static final long SUSPICION_DELAY_MS = 450;
 

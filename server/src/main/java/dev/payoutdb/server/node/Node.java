@@ -33,28 +33,18 @@ import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.log.LogStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One copy of one shard. It starts as a follower, whatever it was before, and has one role at a time:
- *
- * <pre>
- * follower  -> candidate   the failure detector stands, or an operator asks
- * candidate -> primary     the gap is copied and the epoch start appended
- * candidate -> follower    the candidacy fails, or a newer primary announces itself
- * primary   -> follower    two witnesses have promised a newer epoch, or a newer primary announces itself
- * primary   -> candidate   one witness has promised a newer epoch that nobody uses
- * </pre>
- */
+/** One copy of one shard. It has one {@link NodeRole} at a time. */
 public final class Node implements ReadHost, FailureDetector.Host {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final long MAINTENANCE_INTERVAL_MS = 250;
 
     /** How long a primary lets a candidate that has sealed one witness try for a second. */
-    private static final long LONE_FENCE_TIMEOUT_MS = 5_000;
+    private static final long PARTIAL_SEAL_TIMEOUT_MS = 5_000;
 
     private final ShardContext context;
 
@@ -68,10 +58,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final StatusPublisher statusPublisher;
     private final PauseObserver pauseObserver;
     private Scope roleScope;
-    private @Nullable Follower follower;
-    private @Nullable Primary primary;
+    private NodeRole role = new NodeRole.Starting();
 
-    /** The newest epoch for which this node has stood since it started. */
+    /** The newest epoch that this node has taken since it started. */
     private long ownEpoch;
 
     private boolean wasPrimary;
@@ -92,9 +81,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
         logServer = new LogServer(
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
-                (peer, fetch) -> primary != null && primary.mayReload(peer, fetch),
-                () -> primary == null ? 0 : primary.getNodeTrimPosition(),
-                () -> primary != null && primary.holdsFetches());
+                (peer, fetch) -> role instanceof Primary primary && primary.mayReload(peer, fetch),
+                () -> role instanceof Primary primary ? primary.getNodeTrimPosition() : 0,
+                () -> role instanceof Primary primary && primary.holdsFetches());
         snapshotServer = new SnapshotServer(context, store);
         snapshotLoader = new SnapshotLoader(context, nodeScope, store);
         reads = new ReadService(environment, shard, context.getState(), this);
@@ -140,35 +129,37 @@ public final class Node implements ReadHost, FailureDetector.Host {
         logServer.answerFetches();
         snapshotServer.closeIdleSessions();
         pauseObserver.observeState();
-        if (primary == null || primary.countFencedWitnesses() == 0) {
+        if (!(role instanceof Primary primary) || primary.countFencedWitnesses() == 0) {
             lastUnfencedAtMs = context.getMonotonicMs();
-        } else if (context.getMonotonicMs() - lastUnfencedAtMs > LONE_FENCE_TIMEOUT_MS) {
+        } else if (context.getMonotonicMs() - lastUnfencedAtMs > PARTIAL_SEAL_TIMEOUT_MS) {
             // That witness is lost to this epoch permanently. A new one restores the redundancy.
             lastUnfencedAtMs = context.getMonotonicMs();
             detector.requestPromotion(PromotionPlan.createAutomatic(PromotionCause.RESTART), primary.getEpoch());
         }
-        if (primary != null) {
+        if (role instanceof Primary primary) {
             context.stateMachine()
                     .trimLog(Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition()));
         }
     }
 
-    private void beginRole() {
-        wasPrimary |= primary != null;
-        follower = null;
-        primary = null;
+    /** Ends all activity of the present role, and enters the one that {@code createRole} builds on a new scope. */
+    private <R extends NodeRole> R transitionTo(Function<Scope, R> createRole) {
+        wasPrimary |= role instanceof Primary;
         roleScope.close();
         roleScope = context.createScope();
+        R next = createRole.apply(roleScope);
+        NodeRole.checkTransition(role, next);
+        role = next;
+        return next;
     }
 
     private Follower becomeFollower() {
-        beginRole();
+        Follower follower =
+                transitionTo(scope -> new Follower(context, scope, snapshotLoader, detector::isBehindEvidence));
         cancelRecoveryPreparation();
-        Follower started = new Follower(context, roleScope, snapshotLoader, detector::isBehindEvidence);
-        follower = started;
-        started.start();
+        follower.start();
         publishRole();
-        return started;
+        return follower;
     }
 
     @Override
@@ -183,18 +174,17 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     @Override
-    public void stand(Candidacy.Inputs inputs) {
-        beginRole();
+    public void startElection(Candidacy.Inputs inputs) {
         ownEpoch = inputs.shardRecord().getGrant().getEpoch();
+        transitionTo(_ -> new NodeRole.Candidate(ownEpoch));
         new Candidacy(context, roleScope, inputs, this::becomePrimary, this::stepDown).start();
         publishRole();
     }
 
     private void becomePrimary(Leadership leadership) {
-        beginRole();
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
-        primary = new Primary(context, roleScope, leadership, sourcePrefetch);
+        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, sourcePrefetch));
         primary.start(pauseObserver, () -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();
@@ -215,8 +205,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
         if (nodeScope.isClosed()) {
             return;
         }
-        if (primary != null && primary.receive(peer, envelope)) {
-            if (primary != null && envelope.hasWitnessAppendReply() && primary.countFencedWitnesses() >= 2) {
+        if (role instanceof Primary primary && primary.receive(peer, envelope)) {
+            if (role == primary && envelope.hasWitnessAppendReply() && primary.countFencedWitnesses() >= 2) {
                 LOG.warn("Fenced: two witnesses have promised an epoch after epoch={}", primary.getEpoch());
                 stepDown();
             }
@@ -226,7 +216,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case READ_REQUEST, FRESHNESS_PROBE, FRESHNESS_REPLY -> reads.receive(peer, envelope);
             case FETCH -> logServer.receiveFetch(peer, envelope);
             case FETCH_REPLY ->
-                findFollower().ifPresent(role -> role.getFetcher().receive(peer, envelope));
+                findFollower().ifPresent(follower -> follower.getFetcher().receive(peer, envelope));
             case CHUNK_READ -> logServer.receiveChunkRead(peer, envelope);
             case SNAPSHOT_READ -> snapshotServer.receive(peer, envelope);
             case LOG_SUMMARY_QUERY ->
@@ -236,7 +226,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                                 .setLogSummary(context.getLog().getSummary()));
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
             case SWITCHOVER_OFFER -> receiveOffer(envelope.getSwitchoverOffer());
-            case STATUS_QUERY, PULL -> statusPublisher.answer(peer, envelope, primary);
+            case STATUS_QUERY, PULL ->
+                statusPublisher.answer(peer, envelope, role instanceof Primary primary ? primary : null);
             case CLAIM_REQUEST, WRITE_REQUEST -> WriteHandler.refuse(context, peer, envelope, WriteStatus.NOT_PRIMARY);
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
             case WITNESS_STATUS,
@@ -255,8 +246,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 < context.getLog().getEpochAt(context.getLog().getCommittedPosition())) {
             return;
         }
-        Follower role = follower;
-        if (role == null) {
+        if (!(role instanceof Follower)) {
             if (announcement.getEpoch() < ownEpoch) {
                 return;
             }
@@ -265,9 +255,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     ownEpoch,
                     sender,
                     announcement.getEpoch());
-            role = becomeFollower();
         }
-        if (role.receiveAnnouncement(sender, announcement)) {
+        if (findFollower().orElseGet(this::becomeFollower).receiveAnnouncement(sender, announcement)) {
             wasPrimary = false;
             context.getWitnesses(announcement.getWitnessGroup())
                     .forEach(context.environment().network()::keepConnected);
@@ -276,7 +265,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     private void receiveOffer(SwitchoverOffer offer) {
-        if (follower != null && offer.getEpoch() == follower.getAnnouncement().getEpoch()) {
+        if (role instanceof Follower follower
+                && offer.getEpoch() == follower.getAnnouncement().getEpoch()) {
             detector.requestPromotion(
                     new PromotionPlan(PromotionCause.SWITCHOVER, offer.getAttribution(), ""), offer.getEpoch());
         }
@@ -292,7 +282,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     envelope,
                     Code.NOT_PRIMARY,
                     "node=%s is not a serving primary.".formatted(context.getName()));
-        } else if (follower == null && !request.getForce()) {
+        } else if (!(role instanceof Follower) && !request.getForce()) {
             AdminResults.reply(
                     context,
                     router,
@@ -318,19 +308,20 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     private Optional<Follower> findFollower() {
-        return Optional.ofNullable(follower);
+        return role instanceof Follower follower ? Optional.of(follower) : Optional.empty();
     }
 
     /** Returns the newest epoch that this node knows to have had an active primary. */
     private long getKnownEpoch() {
         return Math.max(
                 context.getState().getApplied().getEpoch(),
-                follower == null ? 0 : follower.getAnnouncement().getEpoch());
+                role instanceof Follower follower ? follower.getAnnouncement().getEpoch() : 0);
     }
 
     public NodeStatus getStatus() {
         // A follower can receive an epoch's records from a peer before that epoch's primary announces itself.
-        boolean knowsPrimary = follower == null || follower.getAnnouncement().getEpoch() == getKnownEpoch();
+        boolean knowsPrimary = !(role instanceof Follower follower)
+                || follower.getAnnouncement().getEpoch() == getKnownEpoch();
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setRole(getRole())
                 .setEpoch(getKnownEpoch())
@@ -338,14 +329,14 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 .setApplied(context.getState().getApplied())
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
         reads.getStalenessMs().ifPresent(status::setStalenessMs);
-        if (primary != null && primary.isActive()) {
+        if (role instanceof Primary primary && primary.isActive()) {
             status.setPrimaryStatus(primary.getStatus());
         }
         return status.build();
     }
 
     private NodeStatus.Role getRole() {
-        if (follower == null) {
+        if (!(role instanceof Follower)) {
             return isPrimary() ? NodeStatus.Role.PRIMARY : NodeStatus.Role.CANDIDATE;
         }
         if (wasPrimary) {
@@ -356,17 +347,17 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     @Override
     public boolean suspectsPrimary() {
-        return follower != null && follower.suspectsPrimary();
+        return role instanceof Follower follower && follower.suspectsPrimary();
     }
 
     @Override
     public String getAnnouncedStandby() {
-        return follower == null ? "" : follower.getAnnouncement().getStandby();
+        return role instanceof Follower follower ? follower.getAnnouncement().getStandby() : "";
     }
 
     @Override
     public boolean isPrimary() {
-        return primary != null && primary.isActive();
+        return role instanceof Primary primary && primary.isActive();
     }
 
     @Override
@@ -376,13 +367,13 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     @Override
     public void confirmEpoch(Runnable onConfirmed) {
-        if (primary != null && primary.isActive()) {
+        if (role instanceof Primary primary && primary.isActive()) {
             primary.confirmEpoch(onConfirmed);
         }
     }
 
     @Override
     public void expediteReplication() {
-        findFollower().ifPresent(role -> role.getFetcher().expedite());
+        findFollower().ifPresent(follower -> follower.getFetcher().expedite());
     }
 }

@@ -49,7 +49,7 @@ import java.util.stream.Stream;
  * One epoch as a shard's primary. It commits its epoch start, and becomes active once that is applied, when every key
  * of the gap is known. Closing its scope deposes it.
  */
-final class Primary implements WitnessRetention {
+final class Primary implements NodeRole, WitnessRetention {
     private static final long FETCH_HOLD_MS = 2_000;
 
     /** Half of the level at which a witness alarms, so that a stalled replica raises no alarm and stops no write. */

@@ -62,7 +62,7 @@ public final class FailureDetector {
         void cancelRecoveryPreparation();
 
         /** Gives up the present role, and starts {@code candidacy}. */
-        void stand(Candidacy.Inputs candidacy);
+        void startElection(Candidacy.Inputs candidacy);
     }
 
     private final ShardContext context;
@@ -153,7 +153,7 @@ public final class FailureDetector {
         }
         if (plan != null && survey.hasCurrentRecord() && !context.getState().isReloading()) {
             requestedPlan = null;
-            host.stand(createInputs(plan, statuses));
+            host.startElection(createInputs(plan, statuses));
         }
     }
 
