@@ -247,7 +247,9 @@ final class Connection {
                 return;
             }
             Preamble preamble = Preamble.parse(input.readString(Math.max(length, 0), StandardCharsets.US_ASCII))
-                    .orElseThrow(() -> new CorruptedFrameException("The first line is not a PAYOUTDB/1 preamble"));
+                    .orElseThrow(
+                            () -> new CorruptedFrameException(
+                                    "The first line is not a PAYOUTDB/2 preamble. A peer of release 0.3.0 sends PAYOUTDB/1, and must be upgraded."));
             input.skipBytes(1);
             if (!network.isExpected(preamble)) {
                 throw new CorruptedFrameException("The topology does not allow " + preamble);

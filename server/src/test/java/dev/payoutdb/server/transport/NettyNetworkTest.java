@@ -241,11 +241,11 @@ class NettyNetworkTest {
             strings = {
                 "\n",
                 "GET / HTTP/1.1\r\n",
-                "PAYOUTDB/2 node-0-0 node-0-1 control\n",
-                "PAYOUTDB/1 unknown node-0-1 control\n",
-                "PAYOUTDB/1 node-0-0 node-1-1 control\n",
-                "PAYOUTDB/1 node-0-0#1 node-0-1 control\n",
-                "PAYOUTDB/1 node-0-0 node-0-1 control\nplaintext instead of TLS"
+                "PAYOUTDB/1 node-0-0 node-0-1 control\n",
+                "PAYOUTDB/2 unknown node-0-1 control\n",
+                "PAYOUTDB/2 node-0-0 node-1-1 control\n",
+                "PAYOUTDB/2 node-0-0#1 node-0-1 control\n",
+                "PAYOUTDB/2 node-0-0 node-0-1 control\nplaintext instead of TLS"
             })
     void rejectsAnInvalidPreamble(String text) throws IOException {
         TestPeer west = startPeer(WEST);
