@@ -54,7 +54,7 @@ final class NewClusterOptions {
     Integer routerLoopCount;
 
     @Option(names = "--setting", paramLabel = "NAME=VALUE", description = "Override a setting of the topology file.")
-    Map<Setting, Long> settings = new LinkedHashMap<>();
+    Map<Setting, String> settings = new LinkedHashMap<>();
 
     @Option(
             names = "--provider-setting",

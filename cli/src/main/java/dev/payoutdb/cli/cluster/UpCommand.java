@@ -84,7 +84,7 @@ final class UpCommand implements Callable<Integer> {
             names = "--setting",
             paramLabel = "NAME=VALUE",
             description = "Overrides a setting, as in failure_timeout_ms=2000.")
-    private Map<Setting, Long> settings = new LinkedHashMap<>();
+    private Map<Setting, String> settings = new LinkedHashMap<>();
 
     @Option(
             names = "--provider-setting",

@@ -10,7 +10,12 @@ public enum Setting {
     CANDIDATE_BACKOFF_MS(1_000, 0, 3_600_000),
     /** The least time between two group commits of a primary. */
     GROUP_COMMIT_INTERVAL_MS(3, 0, 100),
-    /** How long a primary waits for the witness in its site to take bodies, before it sends them to all three. */
+    /**
+     * 1 commits whole records at two witnesses, so that a site's loss leaves nothing unresolved. With 0, witnesses outside
+     * the primary's site get only the evidence, which saves their disk and bandwidth. See journal/witness-contents.md.
+     */
+    REMOTE_BODIES_ENABLED(1, 0, 1),
+    /** Without remote bodies, how long a primary waits for the witness in its site before it sends bodies to all three. */
     BODY_TIMEOUT_MS(30, 1, 60_000),
     /** The least time between two sends of a busy router loop's reads, or of its writes to one shard. */
     ROUTER_BATCH_INTERVAL_MS(1, 0, 100),
@@ -71,6 +76,11 @@ public enum Setting {
         this.defaultValue = defaultValue;
         this.minimum = minimum;
         this.maximum = maximum;
+    }
+
+    /** Returns whether the setting is on or off, so that true and false may stand for 1 and 0. */
+    public boolean isSwitch() {
+        return minimum == 0 && maximum == 1;
     }
 
     public long getDefaultValue() {

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Throwables;
+import dev.payoutdb.core.topology.Setting;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -58,6 +59,7 @@ final class TopologyJson {
                 throw new ConfigurationException("top level: expected an object");
             }
             checkVersion(root.remove(VERSION_FIELD));
+            convertSwitches(root);
             return MAPPER.treeToValue(root, TopologyFile.class);
         } catch (JsonMappingException e) {
             throw new ConfigurationException(formatPath(e) + ": " + describeProblem(e), e);
@@ -71,6 +73,18 @@ final class TopologyJson {
         if (version != null && !version.equals(IntNode.valueOf(FORMAT_VERSION))) {
             throw new ConfigurationException(
                     "%s: this release reads only version %d, was %s".formatted(VERSION_FIELD, FORMAT_VERSION, version));
+        }
+    }
+
+    /** Replaces true and false with 1 and 0 in the settings that are switches. */
+    private static void convertSwitches(ObjectNode root) {
+        if (root.get("settings") instanceof ObjectNode settings) {
+            for (Setting setting : Setting.values()) {
+                String name = setting.name().toLowerCase(Locale.ROOT);
+                if (setting.isSwitch() && settings.path(name).isBoolean()) {
+                    settings.put(name, settings.path(name).asInt());
+                }
+            }
         }
     }
 

@@ -1,10 +1,13 @@
 package dev.payoutdb.testbed.cluster;
 
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.config.ConfigurationException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +90,7 @@ public final class ClusterOptions {
     /** Makes the loss of the primary's site take every body with it, also if the witness there was briefly slow. */
     @CanIgnoreReturnValue
     public ClusterOptions keepBodiesInPrimarySite() {
-        return putSetting(Setting.BODY_TIMEOUT_MS, LONG_BODY_TIMEOUT_MS);
+        return putSetting(Setting.REMOTE_BODIES_ENABLED, 0).putSetting(Setting.BODY_TIMEOUT_MS, LONG_BODY_TIMEOUT_MS);
     }
 
     long getSetting(Setting setting) {
@@ -160,6 +163,23 @@ public final class ClusterOptions {
     public ClusterOptions putSetting(Setting setting, long value) {
         settings.put(setting, value);
         return this;
+    }
+
+    /** Like {@link #putSetting(Setting, long)}, for the text of an integer, or true or false for a switch. */
+    @CanIgnoreReturnValue
+    public ClusterOptions putSetting(Setting setting, String text) {
+        if (setting.isSwitch() && (text.equals("true") || text.equals("false"))) {
+            return putSetting(setting, text.equals("true") ? 1 : 0);
+        }
+        Long value = Longs.tryParse(text);
+        if (value == null) {
+            throw new ConfigurationException("settings.%s: expected %s, was %s"
+                    .formatted(
+                            setting.name().toLowerCase(Locale.ROOT),
+                            setting.isSwitch() ? "true or false" : "an integer",
+                            text));
+        }
+        return putSetting(setting, value);
     }
 
     /** Sets a latency, limit or fault of the simulated provider, by its name in the provider's settings API. */

@@ -53,6 +53,11 @@ public record ShardContext(
         return environment.getSetting(setting);
     }
 
+    /** Returns whether new chunks go to every witness with their bodies. Older chunks may be of either kind. */
+    public boolean areRemoteBodiesEnabled() {
+        return getSetting(Setting.REMOTE_BODIES_ENABLED) == 1;
+    }
+
     public int getPageBytes() {
         return Math.toIntExact(getSetting(Setting.PAGE_BYTES));
     }
