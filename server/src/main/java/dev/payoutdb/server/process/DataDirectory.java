@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String IDENTITY_FILE_NAME = "identity.properties";
+    private static final String VERSION_FIELD = "format_version";
+    private static final String FORMAT_VERSION = "2";
+    private static final String PREVIOUS_FORMAT_VERSION = "1";
     private static final String CORRUPTION_MARKER_NAME = "CORRUPT";
     private static final Set<String> IGNORED_NAMES = Set.of("LOCK", "lost+found");
 
@@ -85,7 +88,7 @@ final class DataDirectory implements AutoCloseable {
     /** Returns the values that the stored data depends on, and that therefore can never change. */
     private static Map<String, String> createIdentity(TopologyFile topology, ProcessConfig process) {
         Map<String, String> identity = new LinkedHashMap<>();
-        identity.put("format_version", "1");
+        identity.put(VERSION_FIELD, FORMAT_VERSION);
         identity.put("cluster_id", topology.clusterId());
         identity.put("name", process.name());
         identity.put("kind", process.kind().name().toLowerCase(Locale.ROOT));
@@ -113,16 +116,22 @@ final class DataDirectory implements AutoCloseable {
             throw new ConfigurationException("%s is not a payoutdb data directory: it is not empty, and has no %s"
                     .formatted(path, IDENTITY_FILE_NAME));
         }
-        Properties stored = new Properties();
-        try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE_NAME))) {
-            stored.load(reader);
-        }
+        Properties stored = readIdentity(path);
+        stored.replace(VERSION_FIELD, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION);
         identity.forEach((field, expected) -> {
             if (!expected.equals(stored.getProperty(field))) {
                 throw new ConfigurationException("The data directory %s has %s=%s, but this process has %s=%s"
                         .formatted(path, field, stored.getProperty(field), field, expected));
             }
         });
+    }
+
+    private static Properties readIdentity(Path path) throws IOException {
+        Properties stored = new Properties();
+        try (Reader reader = Files.newBufferedReader(path.resolve(IDENTITY_FILE_NAME))) {
+            stored.load(reader);
+        }
+        return stored;
     }
 
     private static boolean isEmpty(Path path) throws IOException {
@@ -137,7 +146,9 @@ final class DataDirectory implements AutoCloseable {
     }
 
     private void initializeFiles(Map<String, String> identity) throws IOException {
-        if (!Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
+        // The version changes before any store does, so that the previous release refuses data that it would misread.
+        if (!Files.exists(path.resolve(IDENTITY_FILE_NAME))
+                || !FORMAT_VERSION.equals(readIdentity(path).getProperty(VERSION_FIELD))) {
             StringBuilder text = new StringBuilder();
             identity.forEach((field, value) ->
                     text.append(field).append('=').append(value).append('\n'));

@@ -112,4 +112,18 @@ class DataDirectoryTest {
     private DataDirectory openDirectory(TopologyFile file, String name) {
         return DataDirectory.open(path, file, file.getProcess(name));
     }
+
+    @Test
+    void migratesThePreviousFormatVersionAndRefusesANewerOne() throws IOException {
+        openDirectory(topology, "node-0-0").close();
+        Path identityFile = path.resolve("identity.properties");
+        String identity = Files.readString(identityFile);
+
+        Files.writeString(identityFile, identity.replace("format_version=2", "format_version=1"));
+        openDirectory(topology, "node-0-0").close();
+        assertThat(identityFile).content().contains("format_version=2");
+
+        Files.writeString(identityFile, identity.replace("format_version=2", "format_version=3"));
+        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("has format_version=3");
+    }
 }

@@ -46,11 +46,7 @@ public final class ShardState implements StateView {
         this.store = store;
         this.clusterId = clusterId;
         this.shard = shard;
-        if (store.get(StateTables.HEADER_KEY) == null
-                && !store.scan(new byte[0], StateTables.HEADER_KEY, 1).isEmpty()) {
-            // Releases up to 0.2.0 loaded a snapshot in place, and a crash interrupted one.
-            store.installStaged(false);
-        }
+        StateMigration.migrateIfNeeded(store);
         load();
     }
 

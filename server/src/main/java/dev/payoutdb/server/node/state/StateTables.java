@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /** The layout of a shard's state in the key-value store. */
 final class StateTables {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     /** Sorts after every table, so that it completes a snapshot. */
     static final byte[] HEADER_KEY = {'z'};
