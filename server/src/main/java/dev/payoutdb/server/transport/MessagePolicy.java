@@ -88,6 +88,11 @@ public final class MessagePolicy {
             case RECEIPT_READ -> new Rule(Lane.BULK, Party.SHARD_NODE, Party.GATEWAY);
             case RECEIPT_PAGE -> new Rule(Lane.BULK, Party.GATEWAY, Party.SHARD_NODE);
 
+            case RECORDER_PROBE, GRANT_REQUEST -> new Rule(Lane.CONTROL, Party.GATEWAY, Party.WITNESS);
+            case RECORDER_PROBE_REPLY, GRANT_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.GATEWAY);
+            case GRANT_QUERY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.WITNESS);
+            case GRANT_REPORT -> new Rule(Lane.CONTROL, Party.WITNESS, Party.SHARD_NODE);
+
             case COORDINATOR_REQUEST -> new Rule(Lane.CONTROL, clusterReaders, List.of(Party.COORDINATOR));
             case COORDINATOR_REPLY -> new Rule(Lane.CONTROL, List.of(Party.COORDINATOR), clusterReaders);
             case MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());

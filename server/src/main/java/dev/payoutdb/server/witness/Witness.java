@@ -29,6 +29,7 @@ public final class Witness {
     private final LogStore store;
     private final Messenger messenger;
     private final ChunkReadQueue chunkReads;
+    private final Recorder recorder;
     private final long incarnation;
     private final Map<Integer, WitnessShard> shards = new TreeMap<>();
     private boolean serving;
@@ -38,6 +39,7 @@ public final class Witness {
         this.store = store;
         messenger = new Messenger(environment, this::receiveEnvelope);
         chunkReads = new ChunkReadQueue(environment.loop(), messenger);
+        recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
         incarnation = environment.createRandomId();
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
             shards.put(shard, new WitnessShard(environment, store, shard, incarnation));
@@ -95,6 +97,7 @@ public final class Witness {
             case PROMISE_QUERY ->
                 messenger.send(peer, Protos.createReply(envelope).setPromiseReply(getPromises()));
             case PROMISE_REPLY, COORDINATOR_REPLY -> messenger.receiveReply(peer, envelope);
+            case RECORDER_PROBE, GRANT_REQUEST, GRANT_QUERY -> messenger.send(peer, recorder.handleRequest(envelope));
             default -> {
                 WitnessShard shard = shards.get(envelope.getShard());
                 if (serving && shard != null) {
