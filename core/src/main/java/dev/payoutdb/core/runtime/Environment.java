@@ -17,7 +17,19 @@ public record Environment(
         Network network,
         RandomGenerator random,
         Supplier<Topology> topologySource,
-        MeterRegistry metrics) {
+        MeterRegistry metrics,
+        Conditions conditions) {
+
+    /** Creates the environment of a state machine that shares its conditions with nothing else. */
+    public Environment(
+            String processName,
+            EventLoop loop,
+            Network network,
+            RandomGenerator random,
+            Supplier<Topology> topologySource,
+            MeterRegistry metrics) {
+        this(processName, loop, network, random, topologySource, metrics, new Conditions());
+    }
 
     public Topology getTopology() {
         return topologySource.get();

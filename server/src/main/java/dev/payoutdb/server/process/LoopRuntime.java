@@ -3,6 +3,7 @@ package dev.payoutdb.server.process;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.transport.NettyEventLoop;
@@ -31,13 +32,17 @@ final class LoopRuntime {
         this.context = context;
         loop = new NettyEventLoop(nettyLoop, context.blockingExecutor(), context.fatalErrorHandler());
         network = new NettyNetwork(peerName, loop, context.topologySource(), context.identity(), context.metrics());
+        boolean isFirstLoop = peerName.equals(context.config().name()) || peerName.endsWith("#0");
+        Conditions conditions =
+                isFirstLoop ? context.conditions() : context.conditions().createForOtherLoop();
         environment = new Environment(
                 context.config().name(),
                 loop,
                 network,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 context.topologySource()::getTopology,
-                context.metrics());
+                context.metrics(),
+                conditions);
         delayTimer = context.metrics().timer("payoutdb.event.loop.delay");
     }
 

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.process;
 
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologySource;
 import dev.payoutdb.server.security.ProcessSecrets;
@@ -15,5 +16,6 @@ record ProcessContext(
         ProcessSecrets secrets,
         TlsIdentity identity,
         MeterRegistry metrics,
+        Conditions conditions,
         ExecutorService blockingExecutor,
         Consumer<Throwable> fatalErrorHandler) {}

@@ -2,6 +2,7 @@ package dev.payoutdb.server.process;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProcessConfig;
@@ -37,6 +38,7 @@ public final class ServerProcess {
 
     private final ProcessConfig config;
     private final @Nullable DataDirectory directory;
+    private final Conditions conditions = new Conditions();
     private volatile boolean failed;
 
     private ServerProcess(ProcessConfig config, @Nullable DataDirectory directory) {
@@ -103,6 +105,7 @@ public final class ServerProcess {
                 secrets,
                 new TlsIdentity(secrets),
                 metrics,
+                conditions,
                 blockingExecutor,
                 this::haltOnError);
         try {
