@@ -10,7 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param target the path and the query, percent-encoded
  * @param body the JSON model of a POST, or null for a GET
  */
-record ApiRequest(Kind kind, String target, @Nullable Object body) {
+record ApiRequest(Kind kind, String target, @Nullable Object body, ReplyCheck replyCheck) {
+    /** Decides whether a decoded 2xx reply answers the request. See {@link ReplyReader} for {@code isAuthentic}. */
+    interface ReplyCheck {
+        boolean accepts(Object reply, boolean isAuthentic);
+    }
+
+    ApiRequest(Kind kind, String target, @Nullable Object body) {
+        this(kind, target, body, (reply, isAuthentic) -> isAuthentic);
+    }
+
     enum Kind {
         READ,
         /** A write that is safe to repeat after an unknown outcome. */

@@ -98,7 +98,7 @@ public final class ClientOptions {
     }
 
     private static Duration requirePositive(String name, Duration value) {
-        checkArgument(value.isPositive(), name + " must be > 0, was " + value);
+        checkArgument(value.compareTo(Duration.ZERO) > 0, name + " must be > 0, was " + value);
         return value;
     }
 

@@ -49,7 +49,7 @@ public final class Listing<T> {
         while (page.nextCursor() != null) {
             String cursor = page.nextCursor();
             CompletableFuture<Page<T>> nextPage =
-                    CompletableFuture.supplyAsync(() -> getPage(cursor, limit), Thread::startVirtualThread);
+                    CompletableFuture.supplyAsync(() -> getPage(cursor, limit), Listing::startDaemonThread);
             consumer.accept(page.data());
             try {
                 page = nextPage.join();
@@ -58,5 +58,11 @@ public final class Listing<T> {
             }
         }
         consumer.accept(page.data());
+    }
+
+    private static void startDaemonThread(Runnable task) {
+        Thread thread = new Thread(task, "payoutdb-page-reader");
+        thread.setDaemon(true);
+        thread.start();
     }
 }

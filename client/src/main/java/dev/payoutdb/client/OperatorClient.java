@@ -254,7 +254,7 @@ public final class OperatorClient {
 
     /** {@code elapsed_ms} covers the time before {@code version} was read, and the version covers every attempt after it. */
     private <T> T postOrderedAction(String path, String reason, long version, long decidedAtNanos, Class<T> type) {
-        long elapsedMs = Math.ceilDiv(System.nanoTime() - decidedAtNanos, 1_000_000);
+        long elapsedMs = (System.nanoTime() - decidedAtNanos + 999_999) / 1_000_000;
         return postBody(path, Map.of("reason", reason, "expected_version", version, "elapsed_ms", elapsedMs), type);
     }
 

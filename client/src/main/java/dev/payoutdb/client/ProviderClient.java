@@ -1,5 +1,6 @@
 package dev.payoutdb.client;
 
+import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.PayoutState;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +28,21 @@ public final class ProviderClient implements AutoCloseable {
     record Receipts(List<Receipt> receipts) {}
 
     public ProviderClient(ClientOptions options) {
-        executor = new RequestExecutor(options);
+        executor = new RequestExecutor(options, Transport.ServerKind.PROVIDER);
     }
 
     /** Lists the log in order, after {@code afterReceiptId} or from its start. */
     public Listing<Receipt> listReceipts(@Nullable String afterReceiptId) {
-        return executor.list(
+        Listing<Receipt> log = executor.list(
                 ApiRequest.addParameter("/v1/receipts", "after", afterReceiptId), new SessionTokens(), Receipt.class);
+        // Some banks mark the end of the log by repeating the request's cursor, instead of by a null cursor.
+        return new Listing<>((cursor, limit) -> {
+            Page<Receipt> page = log.getPage(cursor, limit);
+            String nextCursor = page.nextCursor();
+            return nextCursor != null && (nextCursor.isEmpty() || nextCursor.equals(cursor))
+                    ? new Page<>(page.data(), null)
+                    : page;
+        });
     }
 
     /** Returns every receipt of {@code keys}, duplicates included. */

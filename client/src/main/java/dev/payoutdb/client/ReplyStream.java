@@ -22,7 +22,7 @@ final class ReplyStream extends FilterInputStream {
     public int read(byte[] buffer, int offset, int length) {
         CompletableFuture<Boolean> timedOut = new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        var _ = timedOut.thenAccept(this::closeIfTimedOut);
+        var unused = timedOut.thenAccept(this::closeIfTimedOut);
         try {
             return in.read(buffer, offset, length);
         } catch (IOException error) {

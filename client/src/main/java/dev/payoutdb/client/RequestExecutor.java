@@ -18,16 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Retries requests and the items of bulk requests, and keeps each write's outcome right across its attempts. */
 final class RequestExecutor implements AutoCloseable {
-    private static final JavaType RESULTS_TYPE = ApiJson.createType(Results.class);
+    private static final JavaType RESULTS_TYPE = ApiJson.createType(BatchResults.class);
 
     private final Transport transport;
     private final RetryPolicy retryPolicy;
     private final int batchSize;
 
-    record Results(@Nullable List<Result> results) {}
-
-    RequestExecutor(ClientOptions options) {
-        transport = new Transport(options);
+    RequestExecutor(ClientOptions options, Transport.ServerKind serverKind) {
+        transport = new Transport(options, serverKind);
         retryPolicy = new RetryPolicy(options);
         batchSize = options.batchSize;
     }
@@ -40,16 +38,19 @@ final class RequestExecutor implements AutoCloseable {
     <T, V> V readAvailable(String target, Class<T> type, Function<T, @Nullable V> getValue) {
         ApiRequest request = new ApiRequest(ApiRequest.Kind.READ, target, null);
         return retry(request.kind(), () -> {
-            int routerIndex = transport.selectRouter();
             Transport.Reply<T> reply = transport.send(request, new SessionTokens(), ApiJson.createType(type));
             V value = reply.value() == null ? null : getValue.apply(reply.value());
             Problem problem = reply.problem();
             if (problem == null && value == null) {
-                transport.leaveRouter(routerIndex);
+                transport.avoidReadRouter();
                 problem = new Problem(503, "shard_unavailable", "No primary answers for " + target, null, null, null);
             }
             return new Transport.Reply<>(value, problem, reply.retryAfter());
         });
+    }
+
+    void mergeTokens(SessionTokens tokens) {
+        transport.mergeTokens(tokens);
     }
 
     /** Retries a GET until its reply begins. */
@@ -71,7 +72,10 @@ final class RequestExecutor implements AutoCloseable {
             }
             problem = mergeOutcome(kind, problem, reply.problem());
             boolean isRepeatable = kind != ApiRequest.Kind.PROMOTION || problem.outcome() == Outcome.NOT_COMMITTED;
-            if (!problem.isTransient() || !isRepeatable || !backoff.awaitRetry(reply.retryAfter())) {
+            if (!problem.isTransient()
+                    || !isRepeatable
+                    || transport.isClosed()
+                    || !backoff.awaitRetry(reply.retryAfter())) {
                 throw PayoutdbException.create(problem);
             }
         }
@@ -91,14 +95,20 @@ final class RequestExecutor implements AutoCloseable {
     /** Sends {@code items} in consecutive batches, and returns one result for each. A failure is a result, never an exception. */
     <T> List<Result> executeBulk(List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
         List<Result> results = new ArrayList<>(items.size());
+        RetryPolicy.Backoff backoff = retryPolicy.startRequest();
         while (results.size() < items.size()) {
             List<T> batch = items.subList(results.size(), Math.min(items.size(), results.size() + batchSize));
-            List<Result> batchResults = executeBatch(batch, requestFactory, tokens);
+            List<Result> batchResults = executeBatch(batch, requestFactory, tokens, backoff);
             results.addAll(batchResults);
+            // While a shard is down, consecutive batches share one retry timeout. Each still gets an attempt.
             if (batchResults.stream()
-                    .allMatch(result -> result.error() != null && result.error().isTransient())) {
-                // The cluster is unavailable. Each further batch would wait for a whole retry timeout.
-                Problem cause = requireNonNull(batchResults.getFirst().error());
+                    .noneMatch(
+                            result -> result.error() != null && result.error().isTransient())) {
+                backoff = retryPolicy.startRequest();
+            } else if (batchResults.stream()
+                    .allMatch(result -> result.error() != null && result.error().isUnanswered())) {
+                // No router answers, so each further batch would wait for a whole request timeout.
+                Problem cause = requireNonNull(batchResults.get(0).error());
                 Result unsent =
                         new Result(null, cause.withOutcome(cause.outcome() == null ? null : Outcome.NOT_COMMITTED));
                 results.addAll(Collections.nCopies(items.size() - results.size(), unsent));
@@ -108,14 +118,15 @@ final class RequestExecutor implements AutoCloseable {
     }
 
     private <T> List<Result> executeBatch(
-            List<T> batch, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
+            List<T> batch,
+            Function<List<T>, ApiRequest> requestFactory,
+            SessionTokens tokens,
+            RetryPolicy.Backoff backoff) {
         Result[] results = new Result[batch.size()];
         List<Integer> openIndexes = IntStream.range(0, batch.size()).boxed().toList();
-        RetryPolicy.Backoff backoff = retryPolicy.startRequest();
         while (true) {
             List<T> openItems = openIndexes.stream().map(batch::get).toList();
             ApiRequest request = requestFactory.apply(openItems);
-            int routerIndex = transport.selectRouter();
             Transport.Reply<List<Result>> reply = sendItems(openItems, requestFactory, tokens);
             List<Integer> failedIndexes = new ArrayList<>();
             for (int replyIndex = 0; replyIndex < openIndexes.size(); replyIndex++) {
@@ -130,11 +141,7 @@ final class RequestExecutor implements AutoCloseable {
                 }
                 results[index] = result;
             }
-            if (failedIndexes.size() == openIndexes.size()) {
-                // A router that is cut off from the primaries answers 200, and fails each item.
-                transport.leaveRouter(routerIndex);
-            }
-            if (failedIndexes.isEmpty() || !backoff.awaitRetry(reply.retryAfter())) {
+            if (failedIndexes.isEmpty() || transport.isClosed() || !backoff.awaitRetry(reply.retryAfter())) {
                 return List.of(results);
             }
             openIndexes = failedIndexes;
@@ -144,7 +151,7 @@ final class RequestExecutor implements AutoCloseable {
     /** Makes one attempt, in halves if the body is too large. The reply always has a result for each item. */
     private <T> Transport.Reply<List<Result>> sendItems(
             List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
-        Transport.Reply<Results> reply = transport.send(requestFactory.apply(items), tokens, RESULTS_TYPE);
+        Transport.Reply<BatchResults> reply = transport.send(requestFactory.apply(items), tokens, RESULTS_TYPE);
         Problem problem = reply.problem();
         if (problem == null) {
             List<Result> results = requireNonNull(reply.value()).results();
@@ -164,6 +171,10 @@ final class RequestExecutor implements AutoCloseable {
                     sendItems(items.subList(0, middle), requestFactory, tokens).value()));
             results.addAll(requireNonNull(sendItems(items.subList(middle, items.size()), requestFactory, tokens)
                     .value()));
+            ApiRequest.Kind kind = requestFactory.apply(items).kind();
+            Problem refusal = problem;
+            results.replaceAll(result ->
+                    result.error() == null ? result : new Result(null, mergeOutcome(kind, refusal, result.error())));
             return new Transport.Reply<>(results, null, Duration.ZERO);
         }
         return new Transport.Reply<>(
@@ -184,9 +195,7 @@ final class RequestExecutor implements AutoCloseable {
         if (earlier != null && earlier.outcome() == Outcome.UNKNOWN) {
             return latest.withOutcome(Outcome.UNKNOWN);
         }
-        return latest.outcome() != null
-                ? latest
-                : latest.withOutcome(latest.status() / 100 == 4 ? Outcome.NOT_COMMITTED : Outcome.UNKNOWN);
+        return latest.outcome() != null ? latest : latest.withOutcome(Outcome.UNKNOWN);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.payoutdb.client;
 
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** Decides whether and when requests are retried. All requests of a client share its budget, a token bucket. */
 final class RetryPolicy {
@@ -51,9 +52,9 @@ final class RetryPolicy {
                 return false;
             }
             try {
-                Thread.sleep(Duration.ofNanos(delayNanos));
+                TimeUnit.NANOSECONDS.sleep(delayNanos);
                 return true;
-            } catch (InterruptedException _) {
+            } catch (InterruptedException error) {
                 Thread.currentThread().interrupt();
                 return false;
             }

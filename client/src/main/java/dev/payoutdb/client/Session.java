@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * after every request of the session that returned before it began. Methods throw {@link PayoutdbException}.
  */
 public final class Session {
+    /** A quarter of what a cookie holds. */
+    private static final int MAX_UNMERGED_TOKEN_LENGTH = 1_024;
+
     private final RequestExecutor executor;
     private final SessionTokens tokens;
     private final @Nullable Long maxStalenessMs;
@@ -36,8 +40,15 @@ public final class Session {
         return new Session(executor, tokens, maxStaleness.toMillis());
     }
 
-    /** Returns the text that continues this session elsewhere. It is empty before the first reply. */
+    /**
+     * Returns the text that continues this session elsewhere. It is empty before the first reply. After many concurrent requests,
+     * this asks a router to merge their tokens.
+     */
     public String getToken() {
+        List<String> parts = tokens.getAll();
+        if (parts.size() > 1 && String.join(",", parts).length() > MAX_UNMERGED_TOKEN_LENGTH) {
+            executor.mergeTokens(tokens);
+        }
         return String.join(",", tokens.getAll());
     }
 
@@ -55,7 +66,13 @@ public final class Session {
     /** Commits a payout, or returns the one that the same request has committed before. */
     public Payout submitPayout(PayoutRequest request) {
         return executor.execute(
-                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/payouts", request), tokens, Payout.class);
+                new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        "/v1/payouts",
+                        request,
+                        (reply, isAuthentic) -> isCommitOf(request, (Payout) reply)),
+                tokens,
+                Payout.class);
     }
 
     /** Submits any number of payouts, not atomically, and retries those that fail transiently. Returns their results in order. */
@@ -63,8 +80,22 @@ public final class Session {
         return executor.executeBulk(
                 requests,
                 batch -> new ApiRequest(
-                        ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/payout-batches", Map.of("payouts", batch)),
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        "/v1/payout-batches",
+                        Map.of("payouts", batch),
+                        (reply, isAuthentic) ->
+                                ((BatchResults) reply).answersItems(batch, Session::isCommitOf, isAuthentic)),
                 tokens);
+    }
+
+    /** Only a router can name the commit of this very payout, so such a reply needs no further proof of its origin. */
+    private static boolean isCommitOf(PayoutRequest request, Payout payout) {
+        return request.idempotencyKey().equals(payout.idempotencyKey())
+                && Objects.equals(request.accountId(), payout.accountId())
+                && request.amountMinor() == payout.amountMinor()
+                && Objects.equals(request.currency(), payout.currency())
+                && payout.commit() != null
+                && payout.commit().position() > 0;
     }
 
     public Optional<Payout> findPayout(String idempotencyKey) {
@@ -101,7 +132,7 @@ public final class Session {
         try {
             return Optional.of(
                     executor.execute(new ApiRequest(ApiRequest.Kind.READ, addStaleness(target), null), tokens, type));
-        } catch (PayoutdbException.NotFoundException _) {
+        } catch (PayoutdbException.NotFoundException error) {
             return Optional.empty();
         }
     }

@@ -1,6 +1,5 @@
 package dev.payoutdb.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JavaType;
@@ -12,6 +11,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -23,40 +23,53 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Makes single attempts. It stays with one router until that router fails or refuses, and then moves to the next. */
+/** Makes single attempts, each on the router that {@link RouterSelector} chooses. */
 final class Transport implements AutoCloseable {
     /** A router waits up to 30 s for a new epoch. */
     private static final Duration PROMOTION_WAIT = Duration.ofSeconds(30);
-    /** After this time on another router, the first is tried again, because it is the nearest. */
-    private static final Duration FAILBACK_DELAY = Duration.ofSeconds(60);
 
+    /** A router answers this request by itself, and returns its session tokens merged. */
+    private static final ApiRequest LOCAL_READ = new ApiRequest(ApiRequest.Kind.READ, "/v1/credential", null);
+
+    private static final String REQUEST_ID_HEADER = "Payoutdb-Request-Id";
+    private static final String REPLY_TO_HEADER = "Payoutdb-Reply-To";
     private static final String JDK_RETRY_PROPERTY = "jdk.httpclient.enableAllMethodRetry";
-
-    private static final JavaType PROBLEM_TYPE = ApiJson.createType(Problem.class);
 
     private final List<String> baseUrls;
     private final String authorization;
     private final Duration requestTimeout;
     private final HttpClient httpClient;
-    private int routerIndex;
-    private long switchedAtNanos;
+    private final ServerKind serverKind;
+    private final RouterSelector selector;
+    private final Map<String, CompletableFuture<?>> openAttempts = new ConcurrentHashMap<>();
+    private volatile boolean isClosed;
+
+    enum ServerKind {
+        ROUTER,
+        /** A bank's API, which does not repeat the request's ID. */
+        PROVIDER
+    }
 
     /** The result of an attempt: {@code value} or {@code problem}. */
     record Reply<T>(@Nullable T value, @Nullable Problem problem, Duration retryAfter) {}
 
-    Transport(ClientOptions options) {
+    Transport(ClientOptions options, ServerKind serverKind) {
         // The JDK takes an empty value for true.
         String jdkRetry = System.getProperty(JDK_RETRY_PROPERTY, "false");
         if (jdkRetry.isEmpty() || Boolean.parseBoolean(jdkRetry)) {
@@ -66,6 +79,8 @@ final class Transport implements AutoCloseable {
         baseUrls = options.urls.stream()
                 .map(url -> url.toString().replaceAll("/+$", ""))
                 .toList();
+        this.serverKind = serverKind;
+        selector = new RouterSelector(baseUrls.size(), System::nanoTime);
         authorization = "Bearer " + options.token;
         requestTimeout = options.requestTimeout;
         HttpClient.Builder builder =
@@ -86,7 +101,7 @@ final class Transport implements AutoCloseable {
             }
             List<String> mergedTokens = new ArrayList<>(remainingTokens.subList(prefix.size(), remainingTokens.size()));
             Reply<Object> reply = sendAttempt(
-                    new ApiRequest(ApiRequest.Kind.READ, "/v1/credential", null),
+                    LOCAL_READ,
                     prefix,
                     token -> {
                         tokens.replace(prefix, token);
@@ -100,50 +115,61 @@ final class Transport implements AutoCloseable {
         }
     }
 
+    /** Has a router merge {@code tokens} into one. They stay as they are if the attempt fails. */
+    void mergeTokens(SessionTokens tokens) {
+        send(LOCAL_READ, tokens, ApiJson.createType(Object.class));
+    }
+
     /** Sends a GET without a session, and returns the body of a successful reply as it arrives. */
     Reply<InputStream> openStream(String target) {
+        String requestId = createRequestId();
         HttpResponse.BodyHandler<Object> handler = info -> info.statusCode() == 200
+                        && isAuthentic(info.headers(), requestId)
                 ? HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofInputStream(), ReplyStream::new)
                 : HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofByteArray(), bytes -> bytes);
         return sendAttempt(
                 new ApiRequest(ApiRequest.Kind.READ, target, null),
+                requestId,
                 List.of(),
                 handler,
                 response -> response.body() instanceof InputStream body
                         ? new Reply<>(body, null, Duration.ZERO)
-                        : new Reply<>(null, readProblem(response, (byte[]) response.body()), readRetryAfter(response)));
+                        : ReplyReader.readFailure(
+                                response, (byte[]) response.body(), isAuthentic(response.headers(), requestId)));
     }
 
     private <T> Reply<T> sendAttempt(
             ApiRequest request, List<String> sentTokens, Consumer<String> tokenListener, JavaType type) {
+        String requestId = createRequestId();
         return sendAttempt(
                 request,
+                requestId,
                 sentTokens,
                 HttpResponse.BodyHandlers.ofByteArray(),
-                response -> readReply(response, tokenListener, type));
+                response -> ReplyReader.readReply(
+                        request, response, isAuthentic(response.headers(), requestId), tokenListener, type));
     }
 
     private <B, T> Reply<T> sendAttempt(
             ApiRequest request,
+            String requestId,
             List<String> sentTokens,
             HttpResponse.BodyHandler<B> bodyHandler,
             Function<HttpResponse<B>, Reply<T>> replyReader) {
-        int index = selectRouter();
+        if (isClosed) {
+            return createFailure("connection_failed", "The client is closed", Outcome.NOT_COMMITTED);
+        }
+        boolean isRead = request.kind() == ApiRequest.Kind.READ;
+        int index = selector.selectRouter(isRead);
+        probeOtherRouters(index);
         String baseUrl = baseUrls.get(index);
-        HttpRequest.Builder builder =
-                HttpRequest.newBuilder(URI.create(baseUrl + request.target())).header("Authorization", authorization);
-        if (!sentTokens.isEmpty()) {
-            builder.header("Session-Token", String.join(",", sentTokens));
-        }
-        if (request.body() != null) {
-            builder.header("Content-Type", "application/json")
-                    .POST(HttpRequest.BodyPublishers.ofByteArray(ApiJson.encode(request.body())));
-        }
         Duration timeout =
                 request.kind() == ApiRequest.Kind.PROMOTION ? requestTimeout.plus(PROMOTION_WAIT) : requestTimeout;
         // HttpRequest.timeout() ends at the reply's headers, so it would not limit a router that stalls within the
         // body.
-        CompletableFuture<HttpResponse<B>> future = httpClient.sendAsync(builder.build(), bodyHandler);
+        CompletableFuture<HttpResponse<B>> future = httpClient.sendAsync(
+                createHttpRequest(index, request, requestId, sentTokens).build(), bodyHandler);
+        openAttempts.put(requestId, future);
         Reply<T> reply;
         try {
             reply = replyReader.apply(future.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
@@ -155,91 +181,85 @@ final class Transport implements AutoCloseable {
                     (isUnsent ? "Cannot connect to %s (%s)" : "The request to %s failed (%s)")
                             .formatted(baseUrl, cause),
                     isUnsent ? Outcome.NOT_COMMITTED : Outcome.UNKNOWN);
-        } catch (TimeoutException _) {
+        } catch (CancellationException error) {
+            return createFailure("connection_failed", "The client is closed", Outcome.UNKNOWN);
+        } catch (TimeoutException error) {
             future.cancel(true);
             reply = createFailure(
                     "connection_failed",
                     "%s did not answer within %d ms".formatted(baseUrl, timeout.toMillis()),
                     Outcome.UNKNOWN);
-        } catch (InterruptedException _) {
+        } catch (InterruptedException error) {
             future.cancel(true);
             Thread.currentThread().interrupt();
             return createFailure("interrupted", "The calling thread was interrupted", Outcome.UNKNOWN);
+        } finally {
+            openAttempts.remove(requestId);
         }
-        if (reply.problem() != null && reply.problem().isTransient()) {
-            leaveRouter(index);
+        Problem problem = reply.problem();
+        if (problem == null) {
+            selector.recordAnswer(
+                    index, isRead, reply.value() instanceof BatchResults batch && batch.isWhollyRefused());
+        } else if (problem.isUnanswered()) {
+            selector.recordMissingAnswer(index);
+        } else {
+            selector.recordAnswer(index, isRead, problem.isTransient());
         }
         return reply;
     }
 
-    private static <T> Reply<T> readReply(
-            HttpResponse<byte[]> response, Consumer<String> tokenListener, JavaType type) {
-        int status = response.statusCode();
-        Optional<String> token = response.headers().firstValue("Session-Token");
-        if (status / 100 == 2) {
-            try {
-                T value = ApiJson.decode(response.body(), type);
-                token.ifPresent(tokenListener);
-                return new Reply<>(requireNonNull(value), null, Duration.ZERO);
-            } catch (IOException _) {
-                return createFailure(
-                        "invalid_reply",
-                        "The reply of %s is not the expected JSON"
-                                .formatted(response.uri().getAuthority()),
-                        Outcome.UNKNOWN);
-            }
+    private HttpRequest.Builder createHttpRequest(
+            int routerIndex, ApiRequest request, String requestId, List<String> tokens) {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(baseUrls.get(routerIndex) + request.target()))
+                .header("Authorization", authorization)
+                .header(REQUEST_ID_HEADER, requestId);
+        if (!tokens.isEmpty()) {
+            builder.header("Session-Token", String.join(",", tokens));
         }
-        Problem problem = readProblem(response, response.body());
-        // These errors show state. After any other, the reply's token may not cover the tokens that were sent.
-        if (problem.code().equals("not_found")
-                || (status == 409 && !problem.code().equals("token_lost"))) {
-            token.ifPresent(tokenListener);
+        if (request.body() != null) {
+            builder.header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(ApiJson.encode(request.body())));
         }
-        return new Reply<>(null, problem, readRetryAfter(response));
+        return builder;
     }
 
-    private static Duration readRetryAfter(HttpResponse<?> response) {
-        return response.headers()
-                .firstValue("Retry-After")
-                .filter(value -> value.matches("\\d{1,6}"))
-                .map(value -> Duration.ofSeconds(Long.parseLong(value)))
-                .orElse(Duration.ZERO);
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles every result.
+    private void probeOtherRouters(int selectedIndex) {
+        IntStream.range(0, baseUrls.size())
+                .filter(index -> index != selectedIndex && selector.beginProbe(index))
+                .forEach(index -> {
+                    String requestId = createRequestId();
+                    HttpRequest probe = createHttpRequest(index, LOCAL_READ, requestId, List.of())
+                            .timeout(requestTimeout)
+                            .build();
+                    httpClient
+                            .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+                            .orTimeout(requestTimeout.toNanos(), TimeUnit.NANOSECONDS)
+                            .whenComplete((response, error) -> selector.finishProbe(
+                                    index, error == null && isAuthentic(response.headers(), requestId)));
+                });
     }
 
-    private static Problem readProblem(HttpResponse<?> response, byte[] body) {
-        int status = response.statusCode();
-        Problem fallback = new Problem(
-                status,
-                "invalid_reply",
-                "%s replied with HTTP status %d".formatted(response.uri().getAuthority(), status),
-                null,
-                null,
-                null);
-        try {
-            Problem problem = ApiJson.decode(body, PROBLEM_TYPE);
-            return problem != null && problem.code() != null && problem.status() == status ? problem : fallback;
-        } catch (IOException _) {
-            return fallback;
-        }
+    private static String createRequestId() {
+        return Long.toHexString(ThreadLocalRandom.current().nextLong());
+    }
+
+    private boolean isAuthentic(HttpHeaders headers, String requestId) {
+        return serverKind == ServerKind.PROVIDER
+                || headers.allValues(REPLY_TO_HEADER).contains(requestId);
     }
 
     private static <T> Reply<T> createFailure(String code, String detail, Outcome outcome) {
         return new Reply<>(null, new Problem(0, code, detail, outcome, null, null), Duration.ZERO);
     }
 
-    synchronized int selectRouter() {
-        if (routerIndex != 0 && System.nanoTime() - switchedAtNanos > FAILBACK_DELAY.toNanos()) {
-            routerIndex = 0;
-        }
-        return routerIndex;
+    /** Makes the next read avoid the router that would get it, because its last answer lacked a value. */
+    void avoidReadRouter() {
+        selector.recordAnswer(selector.selectRouter(true), true, true);
     }
 
-    /** Moves to the next router, unless a concurrent request has already left {@code failedIndex}. */
-    synchronized void leaveRouter(int failedIndex) {
-        if (routerIndex == failedIndex) {
-            routerIndex = (failedIndex + 1) % baseUrls.size();
-            switchedAtNanos = System.nanoTime();
-        }
+    boolean isClosed() {
+        return isClosed;
     }
 
     private static SSLContext createSslContext(Path caFile) {
@@ -265,6 +285,15 @@ final class Transport implements AutoCloseable {
 
     @Override
     public void close() {
-        httpClient.shutdownNow();
+        isClosed = true;
+        openAttempts.values().forEach(attempt -> attempt.cancel(true));
+        // Before Java 21, an HttpClient closes its connections when it is garbage-collected.
+        if (Runtime.version().feature() >= 21) {
+            try {
+                HttpClient.class.getMethod("shutdownNow").invoke(httpClient);
+            } catch (ReflectiveOperationException error) {
+                throw new LinkageError("Cannot call HttpClient.shutdownNow", error);
+            }
+        }
     }
 }

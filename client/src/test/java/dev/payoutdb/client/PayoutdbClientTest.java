@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.PayoutState;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,11 +24,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PayoutdbClientTest {
-    private static final String PAYOUT = "{\"idempotency_key\": \"a\", \"state\": \"pending\", \"future_field\": 1}";
+    private static final String PAYOUT = formatPayout("a");
     private static final Reply REFUSED = new Reply(503, formatProblem(503, "overloaded", "not_committed"), "refused");
     private static final Reply CONNECTION_CLOSED = new Reply(0, "", "");
 
-    private record Reply(int status, String body, String token) {}
+    private record Reply(int status, String body, String token, boolean isFromRouter) {
+        Reply(int status, String body, String token) {
+            this(status, body, token, true);
+        }
+    }
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<String> bodies = new CopyOnWriteArrayList<>();
@@ -44,6 +49,12 @@ class PayoutdbClientTest {
                 bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                 tokens.add(requireNonNullElse(exchange.getRequestHeaders().getFirst("Session-Token"), ""));
                 Reply reply = requireNonNullElse(replies.poll(), REFUSED);
+                if (reply.isFromRouter()) {
+                    exchange.getResponseHeaders()
+                            .add(
+                                    "Payoutdb-Reply-To",
+                                    exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
+                }
                 if (reply.status() != 0) {
                     exchange.getResponseHeaders().add("Session-Token", reply.token());
                     exchange.getResponseHeaders().add("Retry-After", Integer.toString(retryAfterSeconds));
@@ -130,7 +141,10 @@ class PayoutdbClientTest {
         replies.add(new Reply(
                 200,
                 "{\"results\": [{\"payout\": %s}, {\"error\": %s}, {\"error\": %s}]}"
-                        .formatted(PAYOUT, formatProblem(503, "shard_unavailable", "unknown"), REFUSED.body()),
+                        .formatted(
+                                formatPayout("first"),
+                                formatProblem(503, "shard_unavailable", "unknown"),
+                                REFUSED.body()),
                 "t"));
         try (PayoutdbClient client = new PayoutdbClient(options)) {
             List<Result> results = client.openSession()
@@ -145,9 +159,10 @@ class PayoutdbClientTest {
 
     @Test
     void splitsBatchThatIsTooLarge() {
-        Reply oneResult = new Reply(200, "{\"results\": [{\"payout\": %s}]}".formatted(PAYOUT), "t");
         replies.addAll(List.of(
-                new Reply(413, formatProblem(413, "request_too_large", "not_committed"), ""), oneResult, oneResult));
+                new Reply(413, formatProblem(413, "request_too_large", "not_committed"), ""),
+                createBatchReply(formatPayout("first")),
+                createBatchReply(formatPayout("second"))));
         try (PayoutdbClient client = new PayoutdbClient(options)) {
             assertThat(client.openSession().submitPayouts(List.of(createRequest("first"), createRequest("second"))))
                     .hasSize(2)
@@ -206,6 +221,95 @@ class PayoutdbClientTest {
     void refusesPlainHttpBeyondLoopback() {
         assertThatThrownBy(() -> new ClientOptions(List.of(URI.create("http://router.invalid")), "secret"))
                 .hasMessageContaining("unencrypted");
+    }
+
+    @Test
+    void leavesOutcomeUnknownAfterReplyOfAnotherServer() {
+        options.setRetryTimeout(Duration.ZERO);
+        for (Reply reply : List.of(
+                new Reply(200, "{\"status\": \"maintenance\"}", "t", false),
+                new Reply(200, "null", "t", false),
+                new Reply(201, formatPayout("other"), "t", false),
+                new Reply(201, formatPayout("other"), "t", true),
+                new Reply(200, new String(ApiJson.encode(createRequest("a")), StandardCharsets.UTF_8), "t", false),
+                new Reply(302, "", "t", false),
+                new Reply(403, "<html>Forbidden</html>", "t", false),
+                new Reply(409, formatProblem(409, "idempotency_conflict", "not_committed"), "t", false))) {
+            replies.add(reply);
+            PayoutdbException error = submitExpectingFailure();
+            assertThat(error).as("%s", reply).isInstanceOf(PayoutdbException.UnavailableException.class);
+            assertThat(error.getOutcome()).as("%s", reply).isEqualTo(Outcome.UNKNOWN);
+        }
+    }
+
+    @Test
+    void ignoresNotFoundAndTokenOfAnotherServer() {
+        replies.addAll(List.of(
+                new Reply(404, formatProblem(404, "not_found", "not_committed"), "foreign", false),
+                new Reply(200, PAYOUT, "t")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(client.openSession("own").findPayout("a")).isPresent();
+        }
+        assertThat(tokens).containsExactly("own", "own");
+    }
+
+    @Test
+    void readsUnknownStateAsUncertain() {
+        replies.add(createBatchReply(PAYOUT.replace("pending", "state_of_later_release")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(client.openSession()
+                            .submitPayouts(List.of(createRequest("a")))
+                            .getFirst()
+                            .getOrThrow()
+                            .state())
+                    .isEqualTo(PayoutState.UNCERTAIN);
+        }
+    }
+
+    @Test
+    void attemptsLaterBatchesAfterUnavailableShard() {
+        replies.addAll(List.of(
+                new Reply(
+                        200,
+                        "{\"results\": [{\"error\": %s}]}"
+                                .formatted(formatProblem(503, "shard_unavailable", "unknown")),
+                        "t"),
+                createBatchReply(PAYOUT)));
+        try (PayoutdbClient client = new PayoutdbClient(options.setBatchSize(1).setRetryTimeout(Duration.ZERO))) {
+            assertThat(client.openSession().submitPayouts(List.of(createRequest("first"), createRequest("a"))))
+                    .map(result -> result.payout() != null)
+                    .containsExactly(false, true);
+        }
+    }
+
+    @Test
+    void mergesLongTokenBeforeReturningIt() {
+        replies.add(new Reply(200, "{}", "merged"));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(client.openSession("a".repeat(600) + "," + "b".repeat(600))
+                            .getToken())
+                    .isEqualTo("merged");
+        }
+    }
+
+    @Test
+    void endsProviderLogAtRepeatedCursor() {
+        Reply page = new Reply(200, "{\"data\": [], \"next_cursor\": \"r20\"}", "", false);
+        replies.addAll(List.of(page, page));
+        try (ProviderClient provider = new ProviderClient(options)) {
+            assertThat(provider.listReceipts(null).stream()).isEmpty();
+        }
+        assertThat(bodies).hasSize(2);
+    }
+
+    private static Reply createBatchReply(String payout) {
+        return new Reply(200, "{\"results\": [{\"payout\": %s}]}".formatted(payout), "t");
+    }
+
+    private static String formatPayout(String key) {
+        return """
+                {"idempotency_key": "%s", "account_id": "w1", "amount_minor": 100, "currency": "USD", "state": "pending",
+                 "commit": {"shard": 0, "epoch": 1, "position": 7}, "future_field": 1}""".formatted(key);
     }
 
     private PayoutdbException submitExpectingFailure() {

@@ -1,5 +1,6 @@
 package dev.payoutdb.client.model;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.Locale;
 
 /** How much a gap ledger knows of a payout's request. */
@@ -9,6 +10,7 @@ public enum GapStatus {
     /** The request was rebuilt from the bank's receipt. */
     RECONSTRUCTED,
     /** Only the key, the account and the amount are known. */
+    @JsonEnumDefaultValue
     UNRESOLVED;
 
     /** Returns the name in the API. */

@@ -1,5 +1,6 @@
 package dev.payoutdb.client.model;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import java.util.Locale;
 
 /** Whether a payout has reached the bank. */
@@ -7,6 +8,7 @@ public enum PayoutState {
     /** No send is known. */
     PENDING,
     /** It may have reached the bank. */
+    @JsonEnumDefaultValue
     UNCERTAIN,
     PAID,
     DECLINED,

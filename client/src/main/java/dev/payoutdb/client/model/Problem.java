@@ -22,7 +22,13 @@ public record Problem(
     /** Returns whether the same request may succeed later. */
     @JsonIgnore
     public boolean isTransient() {
-        return status == 0 || status == 408 || status == 429 || status >= 500;
+        return isUnanswered() || status == 408 || status == 429 || status >= 500;
+    }
+
+    /** Returns whether the request got no usable reply from a router. */
+    @JsonIgnore
+    public boolean isUnanswered() {
+        return status == 0 || "invalid_reply".equals(code);
     }
 
     public Problem withOutcome(@Nullable Outcome newOutcome) {

@@ -38,6 +38,8 @@ public final class Exchange {
 
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final AsciiString SERVED_BY = AsciiString.cached("Served-By");
+    private static final AsciiString REQUEST_ID = AsciiString.cached("Payoutdb-Request-Id");
+    private static final AsciiString REPLY_TO = AsciiString.cached("Payoutdb-Reply-To");
     private static final AsciiString JSON = AsciiString.cached("application/json");
     private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
 
@@ -346,6 +348,10 @@ public final class Exchange {
                 .setStatusCode(status)
                 .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
                 .putHeader(SESSION_TOKEN, undecodedToken == null ? token.encode() : undecodedToken);
+        String requestId = request.getHeader(REQUEST_ID);
+        if (requestId != null) {
+            response.putHeader(REPLY_TO, requestId);
+        }
         return servedBy.isEmpty() ? response : response.putHeader(SERVED_BY, servedBy);
     }
 

@@ -1,0 +1,112 @@
+package dev.payoutdb.client;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the router of each attempt: the nearest one without a failure, or else the one whose failure is oldest.
+ *
+ * <p>A router that did not answer ranks last until a probe succeeds, so no request waits for it a second time. A refusal counts
+ * only against requests of the same kind, because a router that refuses reads may well accept writes.
+ */
+final class RouterSelector {
+    private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** After this time, one request tries a router that refused. The others follow if it succeeds. */
+    private static final long REFUSAL_EXPIRY_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** The times are null while there is no such failure. */
+    private static final class RouterState {
+        final int index;
+
+        @Nullable
+        Long unansweredAtNanos;
+
+        @Nullable
+        Long readRefusedAtNanos;
+
+        @Nullable
+        Long writeRefusedAtNanos;
+
+        boolean isProbing;
+
+        RouterState(int index) {
+            this.index = index;
+        }
+
+        @Nullable
+        Long getRefusalTime(boolean isRead) {
+            return isRead ? readRefusedAtNanos : writeRefusedAtNanos;
+        }
+
+        void setRefusalTime(boolean isRead, @Nullable Long timeNanos) {
+            if (isRead) {
+                readRefusedAtNanos = timeNanos;
+            } else {
+                writeRefusedAtNanos = timeNanos;
+            }
+        }
+
+        long getFailureAgeNanos(boolean isRead, long nowNanos) {
+            Long failedAtNanos = unansweredAtNanos != null ? unansweredAtNanos : getRefusalTime(isRead);
+            return failedAtNanos == null ? Long.MAX_VALUE : nowNanos - failedAtNanos;
+        }
+    }
+
+    private final List<RouterState> routers;
+    private final LongSupplier nanoClock;
+
+    RouterSelector(int routerCount, LongSupplier nanoClock) {
+        this.routers =
+                IntStream.range(0, routerCount).mapToObj(RouterState::new).toList();
+        this.nanoClock = nanoClock;
+    }
+
+    synchronized int selectRouter(boolean isRead) {
+        long nowNanos = nanoClock.getAsLong();
+        for (RouterState router : routers) {
+            if (router.unansweredAtNanos == null
+                    && router.getFailureAgeNanos(isRead, nowNanos) > REFUSAL_EXPIRY_NANOS) {
+                if (router.getRefusalTime(isRead) != null) {
+                    router.setRefusalTime(isRead, nowNanos);
+                }
+                return router.index;
+            }
+        }
+        return routers.stream()
+                .max(Comparator.<RouterState, Boolean>comparing(router -> router.unansweredAtNanos == null)
+                        .thenComparingLong(router -> router.getFailureAgeNanos(isRead, nowNanos)))
+                .orElseThrow()
+                .index;
+    }
+
+    synchronized void recordAnswer(int index, boolean isRead, boolean isRefusal) {
+        RouterState router = routers.get(index);
+        router.unansweredAtNanos = null;
+        router.setRefusalTime(isRead, isRefusal ? nanoClock.getAsLong() : null);
+    }
+
+    synchronized void recordMissingAnswer(int index) {
+        routers.get(index).unansweredAtNanos = nanoClock.getAsLong();
+    }
+
+    /** Returns whether the caller must now probe the router at {@code index}, and then call {@link #finishProbe}. */
+    synchronized boolean beginProbe(int index) {
+        RouterState router = routers.get(index);
+        boolean isDue = !router.isProbing
+                && router.unansweredAtNanos != null
+                && nanoClock.getAsLong() - router.unansweredAtNanos > PROBE_INTERVAL_NANOS;
+        router.isProbing |= isDue;
+        return isDue;
+    }
+
+    synchronized void finishProbe(int index, boolean isAnswered) {
+        RouterState router = routers.get(index);
+        router.isProbing = false;
+        router.unansweredAtNanos = isAnswered ? null : nanoClock.getAsLong();
+    }
+}
