@@ -5,12 +5,15 @@ import static dev.payoutdb.simulation.runtime.Violation.verify;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.audit.FinalAudit;
+import dev.payoutdb.simulation.audit.ShardListing;
+import dev.payoutdb.simulation.audit.WholeRecordAudit;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.faults.RandomFaults;
+import dev.payoutdb.simulation.faults.WitnessContents;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Scheduler;
@@ -39,8 +42,10 @@ public final class Simulation {
     private static final int RECENT_RECEIPT_COUNT = 20;
 
     private final Mode mode;
+    private final WitnessContents contents;
     private final SeededRandom random;
     private final SimulatedCluster cluster;
+    private final Clients clients;
     private final Operator operator;
     private final RandomWorkload workload;
     private final OperatorRoutine routine;
@@ -84,8 +89,10 @@ public final class Simulation {
         } else if (mode == Mode.FORCED_FAILOVER) {
             config.setOneRegionWitnesses();
         }
+        contents = WitnessContents.drawContents(random, config);
         cluster = new SimulatedCluster(world, config);
-        Clients clients = new Clients(cluster);
+        contents.applyTo(cluster, config);
+        clients = new Clients(cluster);
         operator = new Operator(cluster);
         workload = new RandomWorkload(clients);
         routine = new OperatorRoutine(operator, clients);
@@ -133,7 +140,12 @@ public final class Simulation {
         workload.stop();
         routine.setResolving(false);
         audit.verifyShardsPay();
-        audit.verifyConvergence();
+        List<ShardListing> listings = audit.verifyConvergence();
+        if (contents == WitnessContents.WHOLE_RECORDS
+                && cluster.getShards().stream()
+                        .allMatch(shard -> findForcedLedger(shard).isEmpty())) {
+            WholeRecordAudit.verifyEntriesRecovered(listings, clients.getWrites());
+        }
     }
 
     private void runFaultPhase(long durationMs) {

@@ -36,7 +36,7 @@ public final class ChunkPages {
             for (LogChunk chunk : log.read(position, endPosition, pageBytes)) {
                 position = Protos.getLastPosition(chunk);
                 if (!readsBodies) {
-                    page.addChunks(Protos.stripBodies(chunk));
+                    page.addChunks(read.getContent() == ChunkRead.Content.RECORDS ? chunk : Protos.stripBodies(chunk));
                 } else if (!chunk.getBodies().isEmpty()) {
                     page.addChunks(LogChunk.newBuilder().setBodies(chunk.getBodies()));
                 }

@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.transport.MessagePolicy;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProtocolMonitor {
     private final World world;
     private final Topology topology;
+    /** The primary and two witnesses, or one in a run that starts in evidence-only mode. */
+    private final int requiredBodyCopyCount;
+
     private final List<ShardHistory> histories = new ArrayList<>();
     private final List<WitnessReplies> witnessReplies = new ArrayList<>();
     private final List<RegionProgress> regions = new ArrayList<>();
@@ -45,6 +49,7 @@ public final class ProtocolMonitor {
     public ProtocolMonitor(World world, Topology topology) {
         this.world = world;
         this.topology = topology;
+        requiredBodyCopyCount = topology.getSetting(Setting.REMOTE_BODIES_ENABLED) == 1 ? 3 : 2;
         for (int shard = 0; shard < topology.getShardCount(); shard++) {
             histories.add(new ShardHistory(world, shard, topology.isManualSignOff()));
             histories.getLast().addCommitObserver(record -> PathCounter.countRecord(world.trace(), record));
@@ -204,8 +209,8 @@ public final class ProtocolMonitor {
                                         .map(KnownChunk.DiskId::processName)
                                         .distinct()
                                         .count()
-                                >= 2,
-                "commit-without-second-body",
+                                >= requiredBodyCopyCount,
+                "commit-without-body-copies",
                 "%s commits %s, whose bodies only %s have fsynced",
                 nodeName,
                 point,

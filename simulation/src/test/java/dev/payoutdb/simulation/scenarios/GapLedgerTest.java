@@ -21,7 +21,7 @@ import dev.payoutdb.simulation.workload.RandomWorkload;
 import java.util.List;
 
 /** Every acknowledged payout is in exactly one place after a failover, and has its body if any copy survives. */
-class GapLedgerTest extends Scenario {
+class GapLedgerTest extends EvidenceOnlyScenario {
     @SeededTest
     void listsExactlyTheUnreplicatedPayoutsAfterTheRegionIsDestroyed(long seed) {
         start(seed);

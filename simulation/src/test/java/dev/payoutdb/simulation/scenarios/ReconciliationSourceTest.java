@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** A reconciliation waits for the sources that answer, and not for silent ones. */
-class ReconciliationSourceTest extends Scenario {
+class ReconciliationSourceTest extends EvidenceOnlyScenario {
     @SeededTest
     void doesNotWaitForAWitnessThatDiedWithThePrimary(long seed) {
         start(seed);

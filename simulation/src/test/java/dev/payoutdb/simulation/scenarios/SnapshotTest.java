@@ -11,7 +11,7 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 
 /** A node that loads a snapshot has a whole and correct copy of the shard at every instant. */
-class SnapshotTest extends Scenario {
+class SnapshotTest extends EvidenceOnlyScenario {
     @SeededTest
     void keepsOneCopyInARegionWhileItsNodesLoadSnapshots(long seed) {
         start(seed, createEagerTrimming());

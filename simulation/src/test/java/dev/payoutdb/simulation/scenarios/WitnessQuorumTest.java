@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A seal finds every committed record, whatever one witness has forgotten. */
-class WitnessQuorumTest extends Scenario {
+class WitnessQuorumTest extends EvidenceOnlyScenario {
     @SeededTest
     void acknowledgesNothingThatOnlyOneWitnessHas(long seed) {
         start(seed);

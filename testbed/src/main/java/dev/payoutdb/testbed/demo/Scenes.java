@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The demo's three faults. Each scene starts with every process running, and throws if the outcome is not as it says. */
+/** The demo's four faults. Each scene starts with every process running, and throws if the outcome is not as it says. */
 final class Scenes {
-    static final int SHARD_COUNT = 2;
+
     private static final int SENT_PAYOUT_COUNT = 3_000;
     private static final int UNSENT_PAYOUT_COUNT = 2_000;
 
@@ -41,21 +41,13 @@ final class Scenes {
     }
 
     void destroyPrimary() {
-        output.printHeading("Scene 1 of 3: a primary dies, and its disk is lost");
+        output.printHeading("Scene 1 of 4: a primary dies, and its disk is lost");
         Gap gap = createGap(0);
         output.printStep("Destroying %s and its disk. No connection reset warns its peers.", gap.primary());
         Instant deathTime = Instant.now();
         cluster.destroy(Death.SILENT, gap.primary());
         awaitFailover(gap, deathTime);
-
-        gap.getParts().forEach(scenario::awaitPaidOnce);
-        Ledger ledger = awaitLedgerPaid(gap);
-        output.printLedger(ledger);
-        checkExpectation(
-                ledger.getCount("recovered") == ledger.getEntryCount(),
-                "every entry is recovered, but counts=%s",
-                ledger.counts());
-        output.printStep("Every lost payout is recovered, none is uncertain, and the bank received each once.");
+        awaitRecoveredAndPaid(gap);
 
         cluster.resumeReplication(ReplicationScope.ALL);
         cluster.start(gap.primary());
@@ -63,7 +55,7 @@ final class Scenes {
     }
 
     void pausePrimary() {
-        output.printHeading("Scene 2 of 3: a primary is paused through a failover, and then resumes");
+        output.printHeading("Scene 2 of 4: a primary is paused through a failover, and then resumes");
         Gap gap = createGap(1);
         output.printStep(
                 "Pausing %s, with those %,d payouts pending in its outbox.", gap.primary(), UNSENT_PAYOUT_COUNT);
@@ -90,15 +82,22 @@ final class Scenes {
     }
 
     void destroyRegion() {
-        output.printHeading("Scene 3 of 3: the whole primary region is destroyed");
+        output.printHeading("Scene 3 of 4: the whole primary region is destroyed");
         Gap gap = createGap(0);
-        long otherEpoch = scenario.getShard(1).epoch();
+        output.printStep("Destroying every process and disk in east.");
+        destroyEast(gap);
+        awaitRecoveredAndPaid(gap);
+        output.printStep("No client sent anything again, and no operator acted.");
+        cluster.resumeReplication(ReplicationScope.ALL);
+    }
+
+    /** Needs a cluster in evidence-only mode. */
+    void destroyRegionWithAllBodies() {
+        output.printHeading("Scene 4 of 4: the same loss with remote_bodies_enabled=false");
+        Gap gap = createGap(0);
         output.printStep("Destroying every process and disk in east, and with them every copy of the payouts' bodies.");
-        Instant deathTime = Instant.now();
-        cluster.destroy(Death.SILENT, LocalCluster.EAST);
-        Ledger ledger = awaitFailover(gap, deathTime);
+        Ledger ledger = destroyEast(gap);
         output.printLedger(ledger);
-        output.printLedger(scenario.awaitSignedOffLedger(1, otherEpoch));
         checkStatuses(gap, ledger);
         output.printStep(
                 "Every lost payout is named by key: reconstructed if it reached the bank, and otherwise unresolved.");
@@ -152,6 +151,23 @@ final class Scenes {
                     listedKeys.containsAll(scenario.getKeys(part)), "ledger %s lists the whole payroll", ledger.id());
         }
         return ledger;
+    }
+
+    private Ledger destroyEast(Gap gap) {
+        Instant deathTime = Instant.now();
+        cluster.destroy(Death.SILENT, LocalCluster.EAST);
+        return awaitFailover(gap, deathTime);
+    }
+
+    private void awaitRecoveredAndPaid(Gap gap) {
+        gap.getParts().forEach(scenario::awaitPaidOnce);
+        Ledger ledger = awaitLedgerPaid(gap);
+        output.printLedger(ledger);
+        checkExpectation(
+                ledger.getCount("recovered") == ledger.getEntryCount(),
+                "every entry is recovered, but counts=%s",
+                ledger.counts());
+        output.printStep("Every lost payout is recovered, none is uncertain, and the bank received each once.");
     }
 
     private Ledger awaitLedgerPaid(Gap gap) {

@@ -105,8 +105,8 @@ public final class WitnessLink {
                 && inFlightBytes < (long) WINDOW_PAGES * context.getPageBytes();
     }
 
-    /** Sends one append, with the next chunks if there is room for them. */
-    void send(WitnessAppend.Builder append, boolean withBodies) {
+    /** Sends one append, with the next chunks if there is room for them. Those after {@code bodyPosition} lose their bodies. */
+    void send(WitnessAppend.Builder append, long bodyPosition) {
         ShardLog log = context.getLog();
         sentPosition = Math.max(sentPosition, log.getBase().getPosition());
         append.setPrevious(context.getLogPoint(sentPosition));
@@ -116,7 +116,7 @@ public final class WitnessLink {
         if (canSendChunks()) {
             int byteCount = 0;
             for (LogChunk chunk : log.read(sentPosition, log.getEnd().getPosition(), context.getPageBytes())) {
-                LogChunk sent = withBodies ? chunk : Protos.stripBodies(chunk);
+                LogChunk sent = chunk.getFirstPosition() <= bodyPosition ? chunk : Protos.stripBodies(chunk);
                 append.addChunks(sent);
                 byteCount += sent.getSerializedSize();
                 sentPosition = Protos.getLastPosition(chunk);

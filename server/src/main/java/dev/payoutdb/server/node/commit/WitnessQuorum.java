@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogSummary;
@@ -23,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The commit rule and the heartbeat of one epoch. A chunk is committed when the primary has fsynced it, two witnesses
- * have fsynced the evidence up to it, and one witness has fsynced its bodies. Nothing counts as committed before the
- * epoch start does.
+ * The commit rule and the heartbeat of one epoch. A chunk is committed when the primary and two witnesses have fsynced
+ * all of it. For a chunk that is appended in evidence-only mode, one witness suffices for the bodies. Nothing counts as
+ * committed before the epoch start does.
  */
 public final class WitnessQuorum {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessQuorum.class);
@@ -42,8 +43,14 @@ public final class WitnessQuorum {
     private final @Nullable WitnessLink bodyLink;
     private final long epochStartPosition;
 
-    /** The first positions of the uncommitted chunks whose bodies no witness has acknowledged. */
+    /** The first positions of the uncommitted evidence-only chunks whose bodies no witness has acknowledged. */
     private final TreeSet<Long> chunksAwaitingBodies = new TreeSet<>();
+
+    /**
+     * The end of the last chunk that was appended as a whole record. No chunk up to here is sent without its bodies, even
+     * after the mode has changed, so a witness that has such a chunk has all of it.
+     */
+    private long wholeRecordPosition;
 
     private Runnable onRoundConfirmed = () -> {};
     private long durablePosition;
@@ -135,7 +142,9 @@ public final class WitnessQuorum {
 
     void appendChunk(LogChunk chunk) {
         context.getLog().append(chunk);
-        if (!chunk.getBodies().isEmpty()) {
+        if (context.areRemoteBodiesEnabled()) {
+            wholeRecordPosition = Protos.getLastPosition(chunk);
+        } else if (!chunk.getBodies().isEmpty()) {
             chunksAwaitingBodies.add(chunk.getFirstPosition());
         }
     }
@@ -161,9 +170,11 @@ public final class WitnessQuorum {
     }
 
     private void sendAppend(WitnessLink link) {
-        boolean withBodies =
-                bodyLink == null || link.equals(bodyLink) || context.getMonotonicMs() < bodyFallbackUntilMs;
-        link.send(createAppend(link), withBodies);
+        boolean withBodies = context.areRemoteBodiesEnabled()
+                || bodyLink == null
+                || link.equals(bodyLink)
+                || context.getMonotonicMs() < bodyFallbackUntilMs;
+        link.send(createAppend(link), withBodies ? Long.MAX_VALUE : wholeRecordPosition);
     }
 
     private WitnessAppend.Builder createAppend(WitnessLink link) {

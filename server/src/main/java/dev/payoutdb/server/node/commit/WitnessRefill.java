@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /**
  * Brings a witness whose log ends before the primary's base up to that base. A log that begins at a snapshot can begin
- * after the other region's position. The evidence in between is then all that would survive the primary's region, so the
+ * after the other region's position. The witnesses' log in between is then all that would survive the primary's region, so the
  * witness may not skip it, and gets it from another witness. See journal/witnesses.md.
  */
 final class WitnessRefill {
@@ -104,7 +104,7 @@ final class WitnessRefill {
             boolean isTrimmed = sourceLog.getBase().getPosition() >= base.getPosition();
             if (!isTrimmed && LogSummaries.contains(sourceLog, base)) {
                 copying = true;
-                copyEvidence(witness, status, targetLog);
+                copyChunks(witness, status, targetLog);
             } else {
                 // A witness trims only what each region has.
                 hasTrimmedWitness |= isTrimmed && status.getForcedEpoch() >= shardRecord.getForcedEpoch();
@@ -129,12 +129,13 @@ final class WitnessRefill {
     }
 
     /** Forwards one request's pages from {@code source}, whose log contains this node's base. */
-    private void copyEvidence(String source, WitnessStatus status, LogSummary targetLog) {
+    private void copyChunks(String source, WitnessStatus status, LogSummary targetLog) {
         LogSummary fullLog = LogSummaries.extendBackward(context.getLog().getSummary(), status.getLog());
         long afterPosition =
                 Math.max(fullLog.getBase().getPosition(), LogSummaries.findCommonPosition(fullLog, targetLog));
 
         ChunkRead.Builder read = ChunkRead.newBuilder()
+                .setContent(context.areRemoteBodiesEnabled() ? ChunkRead.Content.RECORDS : ChunkRead.Content.EVIDENCE)
                 .setAfterPosition(afterPosition)
                 .setEndPosition(context.getLog().getBase().getPosition())
                 .setGrant(shardRecord.getGrant())

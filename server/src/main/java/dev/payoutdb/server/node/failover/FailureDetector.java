@@ -224,7 +224,7 @@ public final class FailureDetector {
         }
         suspectedAtMs = Math.min(suspectedAtMs, context.getMonotonicMs());
         Map<String, LogSummary> logs = survey.getLogs();
-        // The farthest witness is the one that has the bodies.
+        // In evidence-only mode, the farthest witness is the one that has the bodies.
         if (logs.size() < SealQuorum.WITNESS_COUNT
                 && context.getMonotonicMs() - suspectedAtMs < THIRD_WITNESS_WAIT_MS) {
             return;
@@ -247,7 +247,8 @@ public final class FailureDetector {
         String primarySite = context.getSite(holder.getNode());
         host.prepareRecovery(
                 longestFirst.stream()
-                        .filter(witness -> context.getSite(witness).equals(primarySite))
+                        .filter(witness -> context.areRemoteBodiesEnabled()
+                                || context.getSite(witness).equals(primarySite))
                         .findFirst(),
                 endPosition);
     }
