@@ -21,6 +21,11 @@ public interface Network {
 
     void setReceiver(Receiver receiver);
 
+    /** Returns whether a peer has reached this process at the address that the peer has for its name. */
+    default boolean isReachableByName() {
+        return true;
+    }
+
     /** Handles the messages that the sender's identity is authorized to send. */
     @FunctionalInterface
     interface Receiver {

@@ -43,6 +43,10 @@ public enum Setting {
     STATE_GENERATION_BYTES(24 << 20, 1, Integer.MAX_VALUE),
     /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
     STATE_FLUSH_POSITIONS(200_000, 1, Integer.MAX_VALUE),
+    /** The rate at which a process reads its own files to verify their checksums. */
+    VERIFICATION_BYTES_PER_SECOND(4 << 20, 1 << 10, 1L << 40),
+    /** The longest time between the starts of two verification passes. A small store is verified more often. */
+    VERIFICATION_INTERVAL_MS(86_400_000, 100, 30L * 86_400_000),
     /** A gateway abandons a pull that it has not begun to write this long after it sent it. Each batch records it. */
     SEND_DEADLINE_MS(1_000, 1, 3_600_000),
     /** How long a primary holds a pull for which it has no payouts. */
