@@ -17,6 +17,17 @@ public final class Topology {
     private final List<List<ProcessSpec>> nodesByShard = new ArrayList<>();
     private final Map<ProcessKind, List<ProcessSpec>> processesByKind;
     private final ShardMap shardMap;
+    private final ProviderSpec provider;
+
+    /** Creates a topology whose one provider has the ID {@code bank}. */
+    public Topology(
+            String clusterId,
+            List<String> shardWitnessGroups,
+            List<ProcessSpec> processes,
+            boolean manualSignOff,
+            Map<Setting, Long> settings) {
+        this(clusterId, shardWitnessGroups, processes, manualSignOff, settings, new ProviderSpec("bank"));
+    }
 
     /**
      * Creates a topology.
@@ -29,7 +40,9 @@ public final class Topology {
             List<String> shardWitnessGroups,
             List<ProcessSpec> processes,
             boolean manualSignOff,
-            Map<Setting, Long> settings) {
+            Map<Setting, Long> settings,
+            ProviderSpec provider) {
+        this.provider = provider;
         this.clusterId = clusterId;
         this.shardWitnessGroups = List.copyOf(shardWitnessGroups);
         this.manualSignOff = manualSignOff;
@@ -56,6 +69,23 @@ public final class Topology {
 
     public ShardMap getShardMap() {
         return shardMap;
+    }
+
+    public ProviderSpec getProvider() {
+        return provider;
+    }
+
+    public List<String> getInitialWitnessGroups() {
+        return shardWitnessGroups;
+    }
+
+    /** Returns the settings that differ from their defaults, or that the topology states explicitly. */
+    public Map<Setting, Long> getSettingOverrides() {
+        return settings;
+    }
+
+    public List<ProcessSpec> getAllProcesses() {
+        return List.copyOf(processes.values());
     }
 
     public boolean isManualSignOff() {

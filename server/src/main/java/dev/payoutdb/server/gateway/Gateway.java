@@ -18,8 +18,11 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
@@ -38,10 +41,6 @@ public final class Gateway {
     private static final long TICK_MS = 5;
     /** How long an orderly stop waits for requests in flight. */
     private static final long DRAIN_TIMEOUT_MS = 5_000;
-    /** The submissions after which a waiting lookup or scan gets a permit, however urgent the next submission is. */
-    private static final int SUBMISSIONS_PER_LOOKUP = 3;
-
-    private static final int SUBMISSIONS_PER_SCAN_PAGE = 19;
 
     private enum Phase {
         RUNNING,
@@ -52,45 +51,48 @@ public final class Gateway {
     }
 
     private final Environment environment;
-    private final BankProvider provider;
+
     private final long incarnation;
     private final List<ShardPuller> pullers = new ArrayList<>();
-    private final RequestLimiter limiter;
+
     private final ReceiptStore store;
-    private final PullScheduler scheduler;
-    private final BatchSender sender;
-    private final ReceiptLookupQueue lookups;
-    private final ReceiptLogScanner scanner;
+    private final ProviderChannels channels;
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private Phase phase = Phase.RUNNING;
     private long drainDeadlineMs;
-    private long submissionsSinceLookup;
-    private long submissionsSinceScanPage;
 
-    /** Creates an incarnation. The caller closes {@code provider} and {@code rows} after {@link #stop} completes. */
+    /** Creates an incarnation with one fixed adapter, for the provider of the topology. */
     public Gateway(Environment environment, BankProvider provider, KeyValueStore rows) {
+        this(
+                environment,
+                createFixedSource(environment.getTopology().getProvider().id(), provider),
+                rows);
+    }
+
+    /** Creates an incarnation. The caller closes the adapters and {@code rows} after {@link #stop} completes. */
+    public Gateway(Environment environment, ProviderSource providers, KeyValueStore rows) {
         this.environment = environment;
-        this.provider = provider;
         this.incarnation = environment.createRandomId();
-        long nowMs = environment.loop().monotonicMillis();
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
             pullers.add(new ShardPuller(environment, shard, incarnation));
         }
-        this.limiter = new RequestLimiter(provider, nowMs);
         this.store = new ReceiptStore(environment, rows);
-        this.scheduler = new PullScheduler(pullers, provider, limiter, nowMs);
-        this.sender = new BatchSender(environment, provider, limiter, store, pullers);
-        this.lookups = new ReceiptLookupQueue(provider, limiter);
-        this.scanner = new ReceiptLogScanner(environment, provider, limiter);
+        this.channels = new ProviderChannels(
+                providers, pullers, (id, provider) -> new ProviderChannel(environment, id, provider, store, pullers));
+    }
+
+    private static ProviderSource createFixedSource(String providerId, BankProvider provider) {
+        SequencedMap<String, BankProvider> providers = new LinkedHashMap<>(Map.of(providerId, provider));
+        return () -> providers;
     }
 
     /** Starts to pull. It is called once, on the loop. */
     public void start() {
         LOG.info("Gateway {} starts with incarnation={}", environment.processName(), incarnation);
-        registerGauge("queued.payouts", BatchSender::getQueuedPayoutCount, sender);
-        registerGauge("requests.in.flight", BatchSender::getInFlightRequestCount, sender);
-        registerGauge("request.rate.limit", RequestLimiter::getRequestsPerSecond, limiter);
-        registerGauge("provider.ready", adapter -> adapter.isReady() ? 1 : 0, provider);
+        registerGauge("queued.payouts", all -> all.sumSenders(BatchSender::getQueuedPayoutCount), channels);
+        registerGauge("requests.in.flight", Gateway::countRequestsInFlight, this);
+        registerGauge("request.rate.limit", all -> all.getDefault().getLimiter().getRequestsPerSecond(), channels);
+        registerGauge("provider.ready", all -> all.getDefault().getProvider().isReady() ? 1 : 0, channels);
         registerGauge(
                 "remembered.pulls",
                 shards -> shards.stream()
@@ -118,7 +120,7 @@ public final class Gateway {
             phase = Phase.DRAINING;
             drainDeadlineMs = environment.loop().monotonicMillis() + DRAIN_TIMEOUT_MS;
             pullers.forEach(ShardPuller::abandonAllUnwritten);
-            sender.removeUnsendableBatches();
+            channels.getOpenChannels().forEach(channel -> channel.getSender().removeUnsendableBatches());
             // The list is already valid, since it can only shrink. A kill during the drain then loses no attestation.
             writeFinalList();
         }
@@ -126,48 +128,26 @@ public final class Gateway {
 
     private void runTick() {
         long nowMs = environment.loop().monotonicMillis();
-        limiter.advanceTo(nowMs);
-        lookups.checkTimeouts(nowMs);
-        scanner.checkTimeouts(nowMs);
+        channels.getOpenChannels().forEach(channel -> channel.checkTimeouts(nowMs));
         if (phase == Phase.RUNNING) {
             pullers.forEach(puller -> puller.checkTimeouts(nowMs));
-            sender.removeUnsendableBatches();
-            // Pulls go first, because the provider may be briefly unready after it has accepted requests.
-            scheduler.sendPulls(nowMs, sender.getQueuedPayoutCount(), sender.getSentPayoutsPerSecond(nowMs));
-            sendRequests(nowMs);
-        } else if (phase == Phase.DRAINING && (sender.getInFlightRequestCount() == 0 || nowMs >= drainDeadlineMs)) {
+            channels.reloadProviders();
+            channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs));
+        } else if (phase == Phase.DRAINING && (countRequestsInFlight() == 0 || nowMs >= drainDeadlineMs)) {
             phase = Phase.FLUSHING;
             writeFinalList();
             store.close();
         } else if (phase == Phase.FLUSHING && store.isIdle()) {
             phase = Phase.STOPPED;
-            LOG.info("Gateway stopped with {} requests unanswered", sender.getInFlightRequestCount());
+            LOG.info("Gateway stopped with {} requests unanswered", countRequestsInFlight());
             stopCallbacks.forEach(Runnable::run);
             return;
         }
         environment.loop().schedule(TICK_MS, this::runTick);
     }
 
-    /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. */
-    private void sendRequests(long nowMs) {
-        while (limiter.hasPermit()) {
-            boolean urgent = sender.isUrgent(nowMs);
-            Optional<String> scanCursor = scanner.findNextFetch(nowMs);
-            boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
-            if (!scanOverdue && lookups.hasLookups() && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
-                submissionsSinceLookup = 0;
-                lookups.sendRequest();
-            } else if (scanOverdue || (scanCursor.isPresent() && !urgent)) {
-                submissionsSinceScanPage = 0;
-                scanner.sendRequest(scanCursor.orElseThrow());
-            } else if (sender.hasBatches()) {
-                submissionsSinceLookup++;
-                submissionsSinceScanPage++;
-                sender.sendRequest();
-            } else {
-                return;
-            }
-        }
+    private int countRequestsInFlight() {
+        return channels.sumSenders(BatchSender::getInFlightRequestCount);
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
@@ -196,15 +176,17 @@ public final class Gateway {
         PullTable table = puller.getTable();
         long sequence = handover.getPull().getSequence();
         Optional<IssuedPull> pull = puller.closePull(peer, handover);
-        pull.ifPresent(closed -> scheduler.settlePull(closed, handover.getBodiesCount()));
+        ProviderChannel channel = channels.getChannel(puller);
+        pull.ifPresent(closed -> channel.getScheduler().settlePull(closed, handover.getBodiesCount()));
         if (handover.getBodiesCount() == 0) {
             pull.ifPresent(_ -> table.abandon(sequence));
         } else if (pull.isPresent() && table.acceptHandover(sequence)) {
-            sender.enqueue(new Batch(
-                    pull.get(),
-                    handover.getBatchPosition(),
-                    handover.getBodiesList(),
-                    environment.loop().monotonicMillis()));
+            channel.getSender()
+                    .enqueue(new Batch(
+                            pull.get(),
+                            handover.getBatchPosition(),
+                            handover.getBodiesList(),
+                            environment.loop().monotonicMillis()));
         } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
             // A late handover. The report frees its payouts without waiting for the primary's query.
             puller.sendReport(PullStatus.newBuilder()
@@ -267,11 +249,16 @@ public final class Gateway {
         Consumer<ReceiptPage> sendPage = page -> environment
                 .network()
                 .send(peer, Protos.createReply(request).setReceiptPage(page).build());
+        Optional<ProviderChannel> channel = channels.findChannel(read.getProvidersList());
+        Runnable sendFailure = () -> sendPage.accept(ReceiptLookupQueue.FAILED_PAGE);
         switch (read.getSourceCase()) {
             case STORED_AFTER_POSITION -> store.readRange(request.getShard(), read, sendPage);
-            case LOOKUP -> lookups.enqueue(read, nowMs, sendPage);
-            case SCAN -> scanner.enqueue(request.getShard(), read, nowMs, sendPage);
-            case SOURCE_NOT_SET -> sendPage.accept(ReceiptLookupQueue.FAILED_PAGE);
+            case LOOKUP ->
+                channel.ifPresentOrElse(bank -> bank.getLookups().enqueue(read, nowMs, sendPage), sendFailure);
+            case SCAN ->
+                channel.ifPresentOrElse(
+                        bank -> bank.getScanner().enqueue(request.getShard(), read, nowMs, sendPage), sendFailure);
+            case SOURCE_NOT_SET -> sendFailure.run();
         }
     }
 

@@ -24,6 +24,7 @@ final class PullScheduler {
     private static final double INITIAL_REQUEST_RATE = 40;
 
     private final List<ShardPuller> pullers;
+    private final String providerId;
     private final BankProvider provider;
     private final RequestLimiter limiter;
     /** In payouts. A busy shard's pull is charged in advance, and every pull is settled at its handover. */
@@ -31,7 +32,9 @@ final class PullScheduler {
 
     private int nextShard;
 
-    PullScheduler(List<ShardPuller> pullers, BankProvider provider, RequestLimiter limiter, long nowMs) {
+    PullScheduler(
+            List<ShardPuller> pullers, String providerId, BankProvider provider, RequestLimiter limiter, long nowMs) {
+        this.providerId = providerId;
         this.pullers = pullers;
         this.provider = provider;
         this.limiter = limiter;
@@ -61,7 +64,7 @@ final class PullScheduler {
         for (int visited = 0; visited < pullers.size() && credit.getWaitMs() == 0; visited++) {
             ShardPuller puller = pullers.get(nextShard);
             nextShard = (nextShard + 1) % pullers.size();
-            if (puller.isPullDue(nowMs)) {
+            if (puller.getProviderId().equals(providerId) && puller.isPullDue(nowMs)) {
                 int prepaidCount = puller.isBusy() ? requestSize : 0;
                 credit.take(prepaidCount);
                 puller.sendPull(Math.max(prepaidCount, quietPullSize), prepaidCount, nowMs);

@@ -37,6 +37,7 @@ final class ShardPuller {
 
     private long epoch;
     private String primary = "";
+    private String providerId = "";
     private boolean backlog;
     private long nextPullAtMs;
     private long nextStatusQueryAtMs;
@@ -65,6 +66,18 @@ final class ShardPuller {
         pipelineDepth.reset();
         backlog = false;
         nextPullAtMs = environment.loop().monotonicMillis();
+    }
+
+    String getProviderId() {
+        return providerId;
+    }
+
+    /** Sets the provider of later pulls. A batch goes only to the provider that its pull named, so a change abandons the unwritten ones. */
+    void setProviderId(String nextProviderId) {
+        if (!nextProviderId.equals(providerId)) {
+            providerId = nextProviderId;
+            abandonAllUnwritten();
+        }
     }
 
     void abandonAllUnwritten() {
@@ -131,6 +144,7 @@ final class ShardPuller {
                 .setEpoch(epoch)
                 .setPull(id)
                 .setMaxPayouts(maxPayouts)
+                .setProvider(providerId)
                 .setSendDeadlineMs(deadlineMs);
         sendEnvelope(
                 primary,

@@ -1,0 +1,22 @@
+package dev.payoutdb.core.topology;
+
+import java.util.List;
+
+/**
+ * The providers that a topology names, as the protocol sees them. An ID is a normalized URL, preceded by the name of
+ * the adapter unless that is the default one.
+ *
+ * @param id the provider that is to get new batches
+ * @param sameBankIds further IDs of that bank, under which it has the same receipt log
+ * @param retiredIds other banks that got batches earlier, and whose receipts the gateways can still read
+ */
+public record ProviderSpec(String id, List<String> sameBankIds, List<String> retiredIds) {
+    public ProviderSpec {
+        sameBankIds = List.copyOf(sameBankIds);
+        retiredIds = List.copyOf(retiredIds);
+    }
+
+    public ProviderSpec(String id) {
+        this(id, List.of(), List.of());
+    }
+}

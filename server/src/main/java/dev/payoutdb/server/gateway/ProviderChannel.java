@@ -1,0 +1,102 @@
+package dev.payoutdb.server.gateway;
+
+import dev.payoutdb.core.runtime.Environment;
+import java.util.List;
+import java.util.Optional;
+
+/** Everything that a gateway sends to one provider: it pulls for it, and shares its permits between submissions and reads. */
+final class ProviderChannel {
+    /** The submissions after which a waiting lookup or scan gets a permit, however urgent the next submission is. */
+    private static final int SUBMISSIONS_PER_LOOKUP = 3;
+
+    private static final int SUBMISSIONS_PER_SCAN_PAGE = 19;
+
+    private final String providerId;
+    private final BankProvider provider;
+    private final RequestLimiter limiter;
+    private final PullScheduler scheduler;
+    private final BatchSender sender;
+    private final ReceiptLookupQueue lookups;
+    private final ReceiptLogScanner scanner;
+    private long submissionsSinceLookup;
+    private long submissionsSinceScanPage;
+
+    ProviderChannel(
+            Environment environment,
+            String providerId,
+            BankProvider provider,
+            ReceiptStore store,
+            List<ShardPuller> pullers) {
+        this.providerId = providerId;
+        this.provider = provider;
+        long nowMs = environment.loop().monotonicMillis();
+        this.limiter = new RequestLimiter(provider, nowMs);
+        this.scheduler = new PullScheduler(pullers, providerId, provider, limiter, nowMs);
+        this.sender = new BatchSender(environment, provider, limiter, store, pullers);
+        this.lookups = new ReceiptLookupQueue(provider, limiter);
+        this.scanner = new ReceiptLogScanner(environment, provider, limiter);
+    }
+
+    String getProviderId() {
+        return providerId;
+    }
+
+    BankProvider getProvider() {
+        return provider;
+    }
+
+    RequestLimiter getLimiter() {
+        return limiter;
+    }
+
+    PullScheduler getScheduler() {
+        return scheduler;
+    }
+
+    BatchSender getSender() {
+        return sender;
+    }
+
+    ReceiptLookupQueue getLookups() {
+        return lookups;
+    }
+
+    ReceiptLogScanner getScanner() {
+        return scanner;
+    }
+
+    void checkTimeouts(long nowMs) {
+        limiter.advanceTo(nowMs);
+        lookups.checkTimeouts(nowMs);
+        scanner.checkTimeouts(nowMs);
+    }
+
+    void pullAndSend(long nowMs) {
+        sender.removeUnsendableBatches();
+        // Pulls go first, because the provider may be briefly unready after it has accepted requests.
+        scheduler.sendPulls(nowMs, sender.getQueuedPayoutCount(), sender.getSentPayoutsPerSecond(nowMs));
+        sendRequests(nowMs);
+    }
+
+    /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. */
+    private void sendRequests(long nowMs) {
+        while (limiter.hasPermit()) {
+            boolean urgent = sender.isUrgent(nowMs);
+            Optional<String> scanCursor = scanner.findNextFetch(nowMs);
+            boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
+            if (!scanOverdue && lookups.hasLookups() && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
+                submissionsSinceLookup = 0;
+                lookups.sendRequest();
+            } else if (scanOverdue || (scanCursor.isPresent() && !urgent)) {
+                submissionsSinceScanPage = 0;
+                scanner.sendRequest(scanCursor.orElseThrow());
+            } else if (sender.hasBatches()) {
+                submissionsSinceLookup++;
+                submissionsSinceScanPage++;
+                sender.sendRequest();
+            } else {
+                return;
+            }
+        }
+    }
+}

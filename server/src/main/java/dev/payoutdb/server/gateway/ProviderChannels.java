@@ -1,0 +1,113 @@
+package dev.payoutdb.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Keeps one {@link ProviderChannel} for each open adapter, and assigns each shard to the provider that it has in force.
+ * Shards change their provider independently, so two channels can send at the same time.
+ */
+final class ProviderChannels {
+    private final ProviderSource source;
+    private final List<ShardPuller> pullers;
+    private final BiFunction<String, BankProvider, ProviderChannel> channelFactory;
+    private final Map<String, ProviderChannel> channels = new LinkedHashMap<>();
+    /** Channels whose adapter was replaced or removed, until their submissions have ended. */
+    private final List<ProviderChannel> drainingChannels = new ArrayList<>();
+    /** By shard, as its primary last stated it. */
+    private final Map<Integer, String> providersInForce = new HashMap<>();
+
+    private String defaultProviderId = "";
+
+    ProviderChannels(
+            ProviderSource source,
+            List<ShardPuller> pullers,
+            BiFunction<String, BankProvider, ProviderChannel> channelFactory) {
+        this.source = source;
+        this.pullers = pullers;
+        this.channelFactory = channelFactory;
+        reloadProviders();
+    }
+
+    /** Follows the changes of the source. */
+    void reloadProviders() {
+        SequencedMap<String, BankProvider> providers = source.getProviders();
+        defaultProviderId = providers.firstEntry().getKey();
+        for (ProviderChannel channel : List.copyOf(channels.values())) {
+            if (!channel.getProvider().equals(providers.get(channel.getProviderId()))) {
+                pullers.stream()
+                        .filter(puller -> puller.getProviderId().equals(channel.getProviderId()))
+                        .forEach(ShardPuller::abandonAllUnwritten);
+                channel.getSender().removeUnsendableBatches();
+                channels.remove(channel.getProviderId());
+                drainingChannels.add(channel);
+            }
+        }
+        providers.forEach((id, provider) -> channels.computeIfAbsent(id, _ -> channelFactory.apply(id, provider)));
+        for (ProviderChannel channel : List.copyOf(drainingChannels)) {
+            if (channel.getSender().getInFlightRequestCount() == 0) {
+                drainingChannels.remove(channel);
+                source.releaseProvider(channel.getProvider());
+            }
+        }
+        for (int shard = 0; shard < pullers.size(); shard++) {
+            String inForce = providersInForce.getOrDefault(shard, "");
+            pullers.get(shard).setProviderId(channels.containsKey(inForce) ? inForce : defaultProviderId);
+        }
+    }
+
+    void setProviderInForce(int shard, String providerId) {
+        providersInForce.put(shard, providerId);
+    }
+
+    /** Returns the channel of the provider that this gateway's topology names. */
+    ProviderChannel getDefault() {
+        return requireNonNull(channels.get(defaultProviderId));
+    }
+
+    /** Returns the channel that every unwritten pull of {@code puller} names. */
+    ProviderChannel getChannel(ShardPuller puller) {
+        return requireNonNull(channels.get(puller.getProviderId()));
+    }
+
+    /** Returns a channel to the bank that has {@code providerIds}, or the default one if the list is empty. */
+    Optional<ProviderChannel> findChannel(List<String> providerIds) {
+        return providerIds.isEmpty() || providerIds.contains(defaultProviderId)
+                ? Optional.of(getDefault())
+                : providerIds.stream()
+                        .map(channels::get)
+                        .filter(Objects::nonNull)
+                        .findFirst();
+    }
+
+    Collection<ProviderChannel> getOpenChannels() {
+        return channels.values();
+    }
+
+    List<String> listReadyProviders() {
+        return channels.values().stream()
+                .filter(channel -> channel.getProvider().isReady())
+                .map(ProviderChannel::getProviderId)
+                .toList();
+    }
+
+    /** Returns the sum of {@code property} over all senders, those of draining channels included. */
+    int sumSenders(ToIntFunction<BatchSender> property) {
+        return Stream.concat(channels.values().stream(), drainingChannels.stream())
+                .map(ProviderChannel::getSender)
+                .mapToInt(property)
+                .sum();
+    }
+}
