@@ -7,6 +7,7 @@ import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.disk.DurableFiles;
 import dev.payoutdb.storage.disk.FileDisk;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.log.CorruptLogException;
 import java.io.IOException;
 import java.io.Reader;
@@ -22,8 +23,6 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -229,10 +228,7 @@ final class DataDirectory implements AutoCloseable {
     /** Other failures, such as a full disk or a newer format, must never discard data. */
     private static boolean isCorruption(Throwable error) {
         return Throwables.getCausalChain(error).stream()
-                .anyMatch(cause -> cause instanceof CorruptLogException
-                        || (cause instanceof RocksDBException rocksError
-                                && rocksError.getStatus() != null
-                                && rocksError.getStatus().getCode() == Status.Code.Corruption));
+                .anyMatch(cause -> cause instanceof CorruptLogException || cause instanceof DamagedStoreException);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,16 @@ final class MemoryRows implements KeyValueStore {
     @Override
     public void writeStaged(Iterable<Mutation> mutations) {
         throw new UnsupportedOperationException("The gateway loads no snapshots");
+    }
+
+    @Override
+    public List<Row> scanStaged(byte[] startKey, int maxBytes) {
+        throw new UnsupportedOperationException("The gateway loads no snapshots");
+    }
+
+    @Override
+    public Optional<String> findDamage() {
+        return Optional.empty();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,7 +28,12 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     /** For each unflushed write, oldest first, the mutations that revert it. */
     private final List<List<Mutation>> undoLog = new ArrayList<>();
 
-    private final List<Mutation> stagedMutations = new ArrayList<>();
+    private final NavigableMap<byte[], byte[]> stagedRows = new TreeMap<>(KEY_ORDER);
+
+    /** The keys whose block fails its checksum. A newer version of the row does not make a scan of it succeed. */
+    private final NavigableSet<byte[]> damagedKeys = new TreeSet<>(KEY_ORDER);
+
+    private boolean damageFound;
     private int openSnapshotCount;
 
     public SimulatedKeyValueStore(SeededRandom random, StorageFaults faults) {
@@ -35,7 +43,40 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        checkReadable(damagedKeys.contains(key));
         return rows.get(key);
+    }
+
+    /** Makes a random row unreadable, if there is one. */
+    public void damageRandomRow() {
+        if (!rows.isEmpty()) {
+            damageRow(random.drawElement(List.copyOf(rows.keySet())));
+        }
+    }
+
+    public void damageRow(byte[] key) {
+        damagedKeys.add(key);
+    }
+
+    public boolean hasDamage() {
+        return !damagedKeys.isEmpty();
+    }
+
+    /** Finds any damage, as a verification pass does. */
+    public void verifyFiles() {
+        damageFound |= hasDamage();
+    }
+
+    @Override
+    public Optional<String> findDamage() {
+        return damageFound ? Optional.of("a row fails its checksum") : Optional.empty();
+    }
+
+    private void checkReadable(boolean isDamaged) {
+        if (isDamaged) {
+            damageFound = true;
+            throw new DamagedStoreException("Injected fault: a row fails its checksum", null);
+        }
     }
 
     @Override
@@ -62,10 +103,12 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         if (KEY_ORDER.compare(startKey, endKey) >= 0) {
             return List.of();
         }
-        return rows.subMap(startKey, endKey).entrySet().stream()
+        List<Row> result = rows.subMap(startKey, endKey).entrySet().stream()
                 .limit(limit)
                 .map(row -> new Row(row.getKey(), row.getValue()))
                 .toList();
+        checkReadable(hasDamage() && result.stream().anyMatch(row -> damagedKeys.contains(row.key())));
+        return result;
     }
 
     @Override
@@ -84,13 +127,31 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     @Override
     public void writeStaged(Iterable<Mutation> mutations) {
         faults.checkPower();
-        mutations.forEach(stagedMutations::add);
+        mutations.forEach(mutation -> stagedRows.compute(mutation.key(), (_, _) -> mutation.value()));
+    }
+
+    @Override
+    public List<Row> scanStaged(byte[] startKey, int maxBytes) {
+        return readPage(stagedRows, startKey, maxBytes);
+    }
+
+    private static List<Row> readPage(NavigableMap<byte[], byte[]> source, byte[] startKey, int maxBytes) {
+        List<Row> page = new ArrayList<>();
+        long pageBytes = 0;
+        for (Map.Entry<byte[], byte[]> row : source.tailMap(startKey).entrySet()) {
+            page.add(new Row(row.getKey(), row.getValue()));
+            pageBytes += row.getKey().length + row.getValue().length;
+            if (pageBytes >= maxBytes) {
+                break;
+            }
+        }
+        return page;
     }
 
     @Override
     public void discardStaged() {
         faults.checkPower();
-        stagedMutations.clear();
+        stagedRows.clear();
     }
 
     @Override
@@ -98,8 +159,10 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         checkState(openSnapshotCount == 0, "Replaced the rows with openSnapshotCount=%s", openSnapshotCount);
         flush();
         rows.clear();
-        applyMutations(stagedMutations);
-        stagedMutations.clear();
+        rows.putAll(stagedRows);
+        stagedRows.clear();
+        damagedKeys.clear();
+        damageFound = false;
     }
 
     @Override
@@ -110,7 +173,8 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     public void crash() {
         revertWrites(undoLog.subList(random.nextBoolean() ? 0 : random.nextInt(undoLog.size() + 1), undoLog.size()));
         undoLog.clear();
-        stagedMutations.clear();
+        // A loader may assume nothing about the staged rows that it finds.
+        stagedRows.keySet().removeIf(_ -> random.drawChance(0.2));
         openSnapshotCount = 0;
     }
 
@@ -124,6 +188,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     public SimulatedKeyValueStore copyVisible() {
         SimulatedKeyValueStore copy = new SimulatedKeyValueStore(random, faults);
         copy.rows.putAll(rows);
+        copy.damagedKeys.addAll(damagedKeys);
         return copy;
     }
 
@@ -152,16 +217,12 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         @Override
         public List<Row> scan(byte[] startKey, int maxBytes) {
             checkState(!closed, "Scanned a closed snapshot");
-            List<Row> page = new ArrayList<>();
-            long pageBytes = 0;
-            for (Map.Entry<byte[], byte[]> row : snapshotRows.tailMap(startKey).entrySet()) {
-                page.add(new Row(row.getKey(), row.getValue()));
-                pageBytes += row.getKey().length + row.getValue().length;
-                if (pageBytes >= maxBytes) {
-                    break;
-                }
-            }
-            return page;
+            List<Row> page = readPage(snapshotRows, startKey, maxBytes);
+            checkReadable(
+                    !page.isEmpty() && damagedKeys.contains(page.getFirst().key()));
+            return page.stream()
+                    .takeWhile(row -> !damagedKeys.contains(row.key()))
+                    .toList();
         }
 
         @Override

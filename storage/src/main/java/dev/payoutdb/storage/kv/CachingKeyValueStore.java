@@ -3,6 +3,7 @@ package dev.payoutdb.storage.kv;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,16 @@ public final class CachingKeyValueStore implements KeyValueStore {
     @Override
     public void writeStaged(Iterable<Mutation> mutations) {
         store.writeStaged(mutations);
+    }
+
+    @Override
+    public List<Row> scanStaged(byte[] startKey, int maxBytes) {
+        return store.scanStaged(startKey, maxBytes);
+    }
+
+    @Override
+    public Optional<String> findDamage() {
+        return store.findDamage();
     }
 
     @Override

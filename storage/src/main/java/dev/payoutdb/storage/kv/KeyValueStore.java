@@ -1,12 +1,13 @@
 package dev.payoutdb.storage.kv;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted, thread-safe byte store without a write-ahead log. Keys compare as unsigned bytes. After a crash it holds a
- * prefix of the {@link #write} calls, which includes all before the last completed {@link #flush}. Failures and checksum
- * mismatches throw.
+ * prefix of the {@link #write} calls, which includes all before the last completed {@link #flush}. Failures throw, and
+ * damage throws {@link DamagedStoreException}, so that an unreadable row is never taken for an absent one.
  */
 public interface KeyValueStore extends AutoCloseable {
     byte @Nullable [] get(byte[] key);
@@ -29,10 +30,13 @@ public interface KeyValueStore extends AutoCloseable {
     Snapshot createSnapshot();
 
     /**
-     * Applies {@code mutations} to the staged rows, a second set that no read sees and that a crash discards. No two calls
+     * Applies {@code mutations} to the staged rows, a second set that no read sees. A crash keeps a prefix of these writes. No two calls
      * that concern staged rows may overlap.
      */
     void writeStaged(Iterable<Mutation> mutations);
+
+    /** As {@link Snapshot#scan}, for the staged rows. */
+    List<Row> scanStaged(byte[] startKey, int maxBytes);
 
     void discardStaged();
 
@@ -43,6 +47,9 @@ public interface KeyValueStore extends AutoCloseable {
      * @param archive whether to keep the old files aside for an operator
      */
     void installStaged(boolean archive);
+
+    /** Describes the first damage that was found since {@link #installStaged}, also before a restart. */
+    Optional<String> findDamage();
 
     @Override
     void close();
@@ -56,7 +63,7 @@ public interface KeyValueStore extends AutoCloseable {
 
     /** The rows at one instant. */
     interface Snapshot extends AutoCloseable {
-        /** Returns rows from {@code startKey} in order, up to the one that reaches {@code maxBytes}. */
+        /** Returns rows from {@code startKey} in order, up to the one that reaches {@code maxBytes}. It stops before damage, and throws only if the first row is unreadable. */
         List<Row> scan(byte[] startKey, int maxBytes);
 
         @Override

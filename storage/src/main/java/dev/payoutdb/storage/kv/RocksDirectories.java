@@ -8,47 +8,64 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** The directories of one store: the database in use, a staged one that will replace it, and those that it replaced. */
+/** The directories of one store: the database in use, the one that will replace it, and those that it replaced. */
 final class RocksDirectories {
     private final Path root;
     private final Path current;
-    private final Path staged;
+
+    /** Holds the staged rows while they are incomplete. */
+    private final Path loading;
+
+    /** Holds the complete staged rows during their installation. */
+    private final Path loaded;
+
     private final Path discarded;
 
     RocksDirectories(Path root) {
         this.root = root;
         current = root.resolve("current");
-        staged = root.resolve("staged");
+        loading = root.resolve("staged");
+        loaded = root.resolve("loaded");
         discarded = root.resolve("discarded");
     }
 
     /** Completes or undoes a replacement that a crash interrupted, and returns the directory of the database in use. */
     Path prepareCurrent() throws IOException {
-        if (!Files.exists(current) && Files.exists(staged)) {
-            moveDurably(staged, current);
+        if (Files.exists(loaded)) {
+            moveDurably(loaded, Files.exists(current) ? loading : current);
         }
-        deleteStaged();
         deleteIfExists(discarded);
         Directories.createPrivateDirectory(current);
         return current;
     }
 
+    Path resolveFile(String name) {
+        return Path.of(current.toString(), name);
+    }
+
+    boolean hasStaged() {
+        return Files.exists(loading);
+    }
+
     Path createStaged() throws IOException {
-        Directories.createPrivateDirectory(staged);
-        return staged;
+        Directories.createPrivateDirectory(loading);
+        return loading;
     }
 
     void deleteStaged() throws IOException {
-        if (Files.exists(staged)) {
+        if (hasStaged()) {
             // One rename removes all files, so a crash cannot bring back a part of them.
             deleteIfExists(discarded);
-            moveDurably(staged, discarded);
+            moveDurably(loading, discarded);
             deleteIfExists(discarded);
         }
     }
 
     /** Commits a replacement by moving the closed database away. The staged one must be durable and closed. */
     void retireCurrent(boolean archive) throws IOException {
+        if (hasStaged()) {
+            moveDurably(loading, loaded);
+        }
         moveDurably(current, archive ? chooseArchivePath() : discarded);
     }
 

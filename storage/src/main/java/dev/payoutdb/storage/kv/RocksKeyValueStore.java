@@ -3,31 +3,52 @@ package dev.payoutdb.storage.kv;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.storage.disk.Directories;
+import dev.payoutdb.storage.disk.DurableFiles;
+import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link KeyValueStore} on RocksDB. A crash leaves a prefix of whole writes because a batch goes into one
  * memtable, and atomic flushes enter the manifest in order.
  */
 public final class RocksKeyValueStore implements KeyValueStore {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksKeyValueStore.class);
+
+    /** Lies among the database's files, so that their replacement removes it. */
+    private static final String DAMAGE_MARKER_NAME = "DAMAGED";
+
+    private static final Duration MANIFEST_CHANGE_DELAY = Duration.ofMillis(100);
+
     @FunctionalInterface
     private interface Operation<T extends @Nullable Object> {
         T run(RocksDB database) throws IOException, RocksDBException;
@@ -42,6 +63,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
     private @Nullable RocksDB database;
     private volatile @Nullable RocksDB stagedDatabase;
+    private volatile @Nullable String damage;
 
     private RocksKeyValueStore(Path directory) {
         this.directory = directory;
@@ -115,7 +137,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         return runOperation("scan", handle -> {
             try (Slice upperBound = new Slice(endKey);
                     ReadOptions readOptions = new ReadOptions()) {
-                return readRows(handle, readOptions.setIterateUpperBound(upperBound), startKey, limit, Long.MAX_VALUE);
+                return readRows(handle, readOptions.setIterateUpperBound(upperBound), startKey, limit);
             }
         });
     }
@@ -152,16 +174,112 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
     @Override
     public void writeStaged(Iterable<Mutation> mutations) {
-        runOperation("write", _ -> {
-            RocksDB staged = stagedDatabase;
-            if (staged == null) {
-                staged = RocksDB.open(
-                        options.getDatabaseOptions(), directories.createStaged().toString());
-                stagedDatabase = staged;
-            }
+        runOnStaged("write the staged rows of", staged -> {
             writeBatch(staged, mutations);
             return true;
         });
+    }
+
+    @Override
+    public List<Row> scanStaged(byte[] startKey, int maxBytes) {
+        if (!directories.hasStaged()) {
+            return List.of();
+        }
+        return runOnStaged("scan the staged rows of", staged -> {
+            try (ReadOptions readOptions = new ReadOptions()) {
+                return readPage(staged, readOptions, startKey, maxBytes);
+            }
+        });
+    }
+
+    /** Damage among the staged rows does not count as the store's. */
+    private <T> T runOnStaged(String name, Operation<T> operation) {
+        return runOperation(name, _ -> {
+            try {
+                RocksDB staged = stagedDatabase;
+                if (staged == null) {
+                    staged = RocksDB.open(
+                            options.getDatabaseOptions(),
+                            directories.createStaged().toString());
+                    stagedDatabase = staged;
+                }
+                return operation.run(staged);
+            } catch (RocksDBException e) {
+                throw wrapFailure(name, e);
+            }
+        });
+    }
+
+    @Override
+    public Optional<String> findDamage() {
+        return Optional.ofNullable(damage);
+    }
+
+    /**
+     * Reads all files and verifies their checksums, blocking. {@link #findDamage} then has the result.
+     *
+     * @param onVerified receives the size of each file, and may block to limit the rate
+     */
+    public void verifyFiles(LongConsumer onVerified) {
+        onVerified.accept(runOperation("verify", this::verifyManifest));
+        for (LiveFileMetaData table : runOperation("verify", RocksDB::getLiveFilesMetaData)) {
+            onVerified.accept(runOperation("verify", handle -> verifyTable(handle, table)));
+        }
+    }
+
+    private long verifyManifest(RocksDB handle) throws IOException, RocksDBException {
+        RocksDB.LiveFiles files = handle.getLiveFiles(false);
+        Path manifest = findManifest(files);
+        Optional<String> description = RocksFiles.findManifestDamage(manifest, files.manifestFileSize);
+        if (description.isPresent()) {
+            // RocksDB changes the file CURRENT shortly before it lists a new manifest.
+            Uninterruptibles.sleepUninterruptibly(MANIFEST_CHANGE_DELAY);
+            if (manifest.equals(findManifest(handle.getLiveFiles(false)))) {
+                recordDamage(handle, description.get());
+            }
+        }
+        return files.manifestFileSize;
+    }
+
+    private Path findManifest(RocksDB.LiveFiles files) {
+        return directories.resolveFile(files.files.stream()
+                .filter(name -> name.contains("MANIFEST-"))
+                .findFirst()
+                .orElseThrow());
+    }
+
+    private long verifyTable(RocksDB handle, LiveFileMetaData table) throws RocksDBException {
+        Path file = directories.resolveFile(table.fileName());
+        try {
+            RocksFiles.verifyTable(file);
+        } catch (RocksDBException e) {
+            if (!RocksErrors.isDamage(e) && e.getStatus().getCode() == Status.Code.IOError) {
+                throw e;
+            }
+            // A compaction may have deleted the table.
+            if (handle.getLiveFilesMetaData().stream()
+                    .anyMatch(live -> live.fileName().equals(table.fileName()))) {
+                recordDamage(handle, "file=%s: %s".formatted(file, e.getMessage()));
+            }
+        }
+        return table.size();
+    }
+
+    private synchronized void recordDamage(RocksDB handle, String description) {
+        if (damage != null) {
+            return;
+        }
+        damage = description;
+        LOG.error("The key-value store in directory={} is damaged: {}", directory, description);
+        try {
+            DurableFiles.writePrivateFile(directories.resolveFile(DAMAGE_MARKER_NAME), description);
+            // A compaction that read the damage would make RocksDB refuse all further writes.
+            handle.setOptions(MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(true)
+                    .build());
+        } catch (IOException | RocksDBException e) {
+            LOG.warn("Cannot mark the key-value store in directory={} as damaged", directory, e);
+        }
     }
 
     @Override
@@ -207,8 +325,20 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
 
     private void openDatabase() throws IOException, RocksDBException {
+        Path current = directories.prepareCurrent();
+        try (Stream<Path> files = Files.list(current)) {
+            // RocksDB would create an empty database, and delete the tables.
+            if (!Files.exists(current.resolve(RocksFiles.CURRENT_FILE_NAME))
+                    && files.anyMatch(file -> file.toString().endsWith(".sst"))) {
+                throw new DamagedStoreException(
+                        "directory=%s has tables, but no file CURRENT".formatted(current), null);
+            }
+        }
+        Path marker = current.resolve(DAMAGE_MARKER_NAME);
+        damage = Files.exists(marker) ? new String(Files.readAllBytes(marker), StandardCharsets.UTF_8) : null;
         database = RocksDB.open(
-                options.getDatabaseOptions(), directories.prepareCurrent().toString());
+                options.getDatabaseOptions().setDisableAutoCompactions(damage != null), current.toString());
+        options.getDatabaseOptions().setDisableAutoCompactions(false);
     }
 
     private void closeDatabases() throws RocksDBException {
@@ -219,7 +349,12 @@ public final class RocksKeyValueStore implements KeyValueStore {
             try {
                 closeStagedDatabase();
             } finally {
-                handle.closeE();
+                if (damage == null) {
+                    handle.closeE();
+                } else {
+                    // RocksDB repeats a background error here, which must not prevent the replacement.
+                    handle.close();
+                }
             }
         }
     }
@@ -234,32 +369,29 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
     private <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
         handleLock.readLock().lock();
+        RocksDB handle = database;
         try {
-            RocksDB handle = database;
             if (handle == null) {
                 throw new IllegalStateException("The key-value store in directory=%s is closed".formatted(directory));
             }
             return operation.run(handle);
         } catch (IOException | RocksDBException e) {
-            throw wrapFailure(name, e);
+            RuntimeException failure = wrapFailure(name, e);
+            if (failure instanceof DamagedStoreException && database != null) {
+                recordDamage(database, String.valueOf(e.getMessage()));
+            }
+            throw failure;
         } finally {
             handleLock.readLock().unlock();
         }
     }
 
-    private static List<Row> readRows(
-            RocksDB handle, ReadOptions readOptions, byte[] startKey, int maxRowCount, long maxBytes)
+    private static List<Row> readRows(RocksDB handle, ReadOptions readOptions, byte[] startKey, int limit)
             throws RocksDBException {
         List<Row> rows = new ArrayList<>();
         try (RocksIterator iterator = handle.newIterator(readOptions)) {
-            long totalBytes = 0;
-            for (iterator.seek(startKey); rows.size() < maxRowCount && iterator.isValid(); iterator.next()) {
-                Row row = new Row(iterator.key(), iterator.value());
-                rows.add(row);
-                totalBytes += row.key().length + row.value().length;
-                if (totalBytes >= maxBytes) {
-                    break;
-                }
+            for (iterator.seek(startKey); rows.size() < limit && iterator.isValid(); iterator.next()) {
+                rows.add(new Row(iterator.key(), iterator.value()));
             }
             // An iterator also becomes invalid on a checksum mismatch, which must not look like the last row.
             iterator.status();
@@ -267,11 +399,39 @@ public final class RocksKeyValueStore implements KeyValueStore {
         return rows;
     }
 
-    private UncheckedIOException wrapFailure(String operationName, Exception cause) {
-        return new UncheckedIOException(
-                "Cannot %s the key-value store in directory=%s: %s"
-                        .formatted(operationName, directory, cause.getMessage()),
-                cause instanceof IOException ioException ? ioException : new IOException(cause));
+    private static List<Row> readPage(RocksDB handle, ReadOptions readOptions, byte[] startKey, int maxBytes)
+            throws RocksDBException {
+        List<Row> rows = new ArrayList<>();
+        try (RocksIterator iterator = handle.newIterator(readOptions.setFillCache(false))) {
+            long totalBytes = 0;
+            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
+                Row row = new Row(iterator.key(), iterator.value());
+                rows.add(row);
+                totalBytes += row.key().length + row.value().length;
+                if (totalBytes >= maxBytes) {
+                    break;
+                }
+            }
+            if (rows.isEmpty()) {
+                iterator.status();
+            }
+        }
+        return rows;
+    }
+
+    private RuntimeException wrapFailure(String operationName, Exception cause) {
+        String message = "Cannot %s the key-value store in directory=%s: %s"
+                .formatted(operationName, directory, cause.getMessage());
+        return switch (cause) {
+            case RocksDBException error
+            when RocksErrors.isNewerFormat(error) ->
+                new UnsupportedFormatException(
+                        message
+                                + ". Run the release that wrote it. If none is newer, the file is damaged: move the directory away.");
+            case RocksDBException error when RocksErrors.isDamage(error) -> new DamagedStoreException(message, error);
+            case IOException error -> new UncheckedIOException(message, error);
+            default -> new UncheckedIOException(message, new IOException(cause));
+        };
     }
 
     private final class RocksSnapshot implements Snapshot {
@@ -287,8 +447,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
                 synchronized (this) {
                     checkState(openSnapshots.contains(this), "The snapshot is closed");
                     try (ReadOptions readOptions = new ReadOptions()) {
-                        readOptions.setSnapshot(snapshot).setFillCache(false);
-                        return readRows(handle, readOptions, startKey, Integer.MAX_VALUE, maxBytes);
+                        return readPage(handle, readOptions.setSnapshot(snapshot), startKey, maxBytes);
                     }
                 }
             });

@@ -2,6 +2,7 @@ package dev.payoutdb.storage.kv;
 
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -11,6 +12,9 @@ import org.rocksdb.WriteOptions;
 
 /** The native option objects of one store. Memory is bounded by three memtables and the block cache: 64 MiB. */
 final class RocksOptions implements AutoCloseable {
+    /** Pinned, so that an upgrade of the library does not change the stored format. */
+    private static final int TABLE_FORMAT_VERSION = 7;
+
     private static final long MEMTABLE_BYTES = 16L << 20;
     private static final long BLOCK_CACHE_BYTES = 16L << 20;
 
@@ -22,6 +26,8 @@ final class RocksOptions implements AutoCloseable {
     RocksOptions() {
         // Indexes and filters count against the cache. They are partitioned, so that a miss loads only 4 KiB.
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT_VERSION)
+                .setChecksumType(ChecksumType.kXXH3)
                 .setBlockCache(blockCache)
                 .setFilterPolicy(bloomFilter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)

@@ -91,14 +91,16 @@ class RocksKeyValueStoreTest {
                 store.write(createRow(1));
                 store.writeStaged(createRow(2));
             }
+            Files.move(root.resolve("staged"), root.resolve("loaded"));
             if (wasMoved) {
                 Files.move(root.resolve("current"), root.resolve("discarded"));
             }
 
             try (KeyValueStore store = RocksKeyValueStore.open(root)) {
                 assertThat(listKeys(store)).containsExactly(wasMoved ? 2 : 1);
+                assertThat(store.scanStaged(FIRST_KEY, 100)).hasSize(wasMoved ? 0 : 1);
             }
-            assertThat(root.toFile().list()).doesNotContain("staged", "discarded");
+            assertThat(root.toFile().list()).doesNotContain("loaded", "discarded");
         }
     }
 

@@ -58,6 +58,7 @@ public final class SnapshotLoader {
         LOG.info("Archiving the log and the state, which diverged at a forced failover");
         ShardLog log = context.getLog();
         log.archiveAfter(log.getBase().getPosition());
+        runOnStore(store::discardStaged, () -> {});
         // The log goes first, because it would otherwise be applied to the empty state after a crash.
         context.stateMachine().beginReload(() -> {
             log.reset(LogPoint.getDefaultInstance());
@@ -67,6 +68,7 @@ public final class SnapshotLoader {
 
     void load(String source) {
         LOG.info("Loading a snapshot from node={}", source);
+        runOnStore(store::discardStaged, () -> {});
         transfer = context.createScope();
         requestPage(
                 source,

@@ -1,0 +1,29 @@
+package dev.payoutdb.storage.kv;
+
+import java.util.regex.Pattern;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Classifies RocksDB's errors. */
+final class RocksErrors {
+    private static final Pattern NEWER_FORMAT = Pattern.compile("unsupported format_version|Unknown Footer version");
+    private static final Pattern LOST_DATA = Pattern.compile("No such file or directory|Input/output error");
+
+    private RocksErrors() {}
+
+    /** RocksDB reports the table format of a later version as corruption. */
+    static boolean isNewerFormat(RocksDBException error) {
+        return NEWER_FORMAT.matcher(String.valueOf(error.getMessage())).find();
+    }
+
+    /** Other failures, such as a full disk or a lack of file descriptors, must never cause a store's replacement. */
+    static boolean isDamage(RocksDBException error) {
+        Status status = error.getStatus();
+        return status != null
+                && (status.getCode() == Status.Code.Corruption
+                        || (status.getCode() == Status.Code.IOError
+                                && LOST_DATA
+                                        .matcher(String.valueOf(error.getMessage()))
+                                        .find()));
+    }
+}
