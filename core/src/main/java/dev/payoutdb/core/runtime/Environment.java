@@ -31,6 +31,16 @@ public record Environment(
         this(processName, loop, network, random, topologySource, metrics, new Conditions());
     }
 
+    /** Returns this environment with {@code replacement} as its network. */
+    public Environment withNetwork(Network replacement) {
+        return new Environment(processName, loop, replacement, random, topologySource, metrics, conditions);
+    }
+
+    /** Returns this environment with {@code replacement} as its loop. */
+    public Environment withLoop(EventLoop replacement) {
+        return new Environment(processName, replacement, network, random, topologySource, metrics, conditions);
+    }
+
     public Topology getTopology() {
         return topologySource.get();
     }

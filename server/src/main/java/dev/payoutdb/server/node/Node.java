@@ -23,6 +23,7 @@ import dev.payoutdb.server.node.reconciliation.SourcePrefetch;
 import dev.payoutdb.server.node.replication.LogServer;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
+import dev.payoutdb.server.node.shard.HistoryGuard;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateMachine;
@@ -66,16 +67,23 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private boolean wasPrimary;
     private long lastUnfencedAtMs;
 
-    public Node(Environment environment, LogStore logStore, KeyValueStore store) {
-        int shard =
-                environment.getTopology().getProcess(environment.processName()).shard();
+    public Node(Environment processEnvironment, LogStore logStore, KeyValueStore store) {
+        int shard = processEnvironment
+                .getTopology()
+                .getProcess(processEnvironment.processName())
+                .shard();
+        StateMachine stateMachine = new StateMachine(processEnvironment, shard, logStore.getLog(shard), store);
+        HistoryGuard historyGuard =
+                new HistoryGuard(processEnvironment, shard, logStore.getLog(shard), stateMachine.getState());
+        Environment environment = processEnvironment.withNetwork(historyGuard);
 
         context = new ShardContext(
                 environment,
                 shard,
                 new Messenger(environment, this::receiveEnvelope),
                 logStore,
-                new StateMachine(environment, shard, logStore.getLog(shard), store));
+                stateMachine,
+                historyGuard);
         nodeScope = context.createScope();
         roleScope = context.createScope();
         logServer = new LogServer(

@@ -1,10 +1,12 @@
 package dev.payoutdb.server.witness;
 
 import com.google.common.collect.Maps;
+import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.PromiseQuery;
 import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.ReadCluster;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Collects the epochs that a starting witness may have promised and forgotten: the coordinator's, read through a
@@ -38,12 +41,19 @@ final class EpochAdoption {
     private final Environment environment;
     private final Scope scope;
     private final Set<Integer> unusedShards;
+    private final IntFunction<History> historyByShard;
     private final Consumer<Findings> onComplete;
     private final Map<String, PromiseReply> witnessReplies = new TreeMap<>();
     private final Map<String, CoordinatorReply> coordinatorReplies = new TreeMap<>();
 
     /** {@code unusedShards} are those for which this witness is formatted, and has promised nothing. */
-    EpochAdoption(Environment environment, Scope scope, Set<Integer> unusedShards, Consumer<Findings> onComplete) {
+    EpochAdoption(
+            Environment environment,
+            Scope scope,
+            Set<Integer> unusedShards,
+            IntFunction<History> historyByShard,
+            Consumer<Findings> onComplete) {
+        this.historyByShard = historyByShard;
         this.unusedShards = unusedShards;
         this.environment = environment;
         this.scope = scope;
@@ -59,7 +69,7 @@ final class EpochAdoption {
             sendQuery(
                     witness.name(),
                     Envelope.newBuilder().setPromiseQuery(PromiseQuery.getDefaultInstance()),
-                    reply -> witnessReplies.put(witness.name(), reply.getPromiseReply()));
+                    reply -> witnessReplies.put(witness.name(), removeForeignPromises(reply.getPromiseReply())));
         }
         CoordinatorRequest read = CoordinatorRequest.newBuilder()
                 .setReadCluster(
@@ -71,6 +81,17 @@ final class EpochAdoption {
                     Envelope.newBuilder().setCoordinatorRequest(read),
                     reply -> coordinatorReplies.put(coordinator.name(), reply.getCoordinatorReply()));
         }
+    }
+
+    /** A witness with another history has promised nothing in this one, like an empty witness. */
+    private PromiseReply removeForeignPromises(PromiseReply reply) {
+        PromiseReply.Builder filtered = reply.toBuilder();
+        reply.getHistoriesMap().forEach((shard, history) -> {
+            if (!Histories.areCompatible(history, historyByShard.apply(shard))) {
+                filtered.removePromises(shard);
+            }
+        });
+        return filtered.build();
     }
 
     private void sendQuery(String peer, Envelope.Builder request, Consumer<Envelope> onReply) {

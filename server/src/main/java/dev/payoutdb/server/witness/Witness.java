@@ -1,11 +1,14 @@
 package dev.payoutdb.server.witness;
 
 import com.google.common.collect.Maps;
+import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.WitnessMetadata;
+import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
@@ -37,7 +40,9 @@ public final class Witness {
     public Witness(Environment environment, LogStore store) {
         this.environment = environment;
         this.store = store;
-        messenger = new Messenger(environment, this::receiveEnvelope);
+        messenger = new Messenger(
+                environment.withNetwork(new WitnessNetwork(environment.network(), this::getHistory)),
+                this::receiveEnvelope);
         chunkReads = new ChunkReadQueue(environment.loop(), messenger);
         recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
         incarnation = environment.createRandomId();
@@ -68,7 +73,12 @@ public final class Witness {
                 .register(environment.metrics());
         Set<Integer> unusedShards = new TreeSet<>(
                 Maps.filterValues(shards, WitnessShard::isFormattedAndUnused).keySet());
-        new EpochAdoption(environment, new Scope(environment.loop(), messenger), unusedShards, this::adoptEpochs)
+        new EpochAdoption(
+                        environment,
+                        new Scope(environment.loop(), messenger),
+                        unusedShards,
+                        this::getHistory,
+                        this::adoptEpochs)
                 .start();
     }
 
@@ -107,11 +117,26 @@ public final class Witness {
         }
     }
 
+    private History getHistory(int shard) {
+        WitnessShard state = shards.get(shard);
+        return state == null ? Histories.EMPTY : state.getHistory();
+    }
+
     private void receiveForShard(WitnessShard shard, String peer, Envelope envelope) {
+        if (!Histories.areCompatible(shard.getHistory(), envelope.getHistory())) {
+            // The message answers no request. It only shows the node this witness's history.
+            messenger.send(
+                    peer,
+                    Envelope.newBuilder()
+                            .setShard(envelope.getShard())
+                            .setWitnessStatus(WitnessStatus.getDefaultInstance()));
+            return;
+        }
         switch (envelope.getMessageCase()) {
             case WITNESS_APPEND ->
                 shard.append(
                         envelope.getWitnessAppend(),
+                        envelope.getHistory(),
                         reply -> messenger.send(
                                 peer, Protos.createReply(envelope).setWitnessAppendReply(reply)));
             case SEAL ->
@@ -129,7 +154,7 @@ public final class Witness {
     private PromiseReply getPromises() {
         PromiseReply.Builder reply = PromiseReply.newBuilder();
         shards.forEach((shard, state) -> {
-            reply.putPromises(shard, state.getPromise());
+            reply.putPromises(shard, state.getPromise()).putHistories(shard, state.getHistory());
             if (state.hasReceivedRecords()) {
                 reply.addShardsWithRecords(shard);
             }

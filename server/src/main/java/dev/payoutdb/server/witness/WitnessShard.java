@@ -1,9 +1,11 @@
 package dev.payoutdb.server.witness;
 
+import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.Seal;
@@ -49,6 +51,23 @@ final class WitnessShard {
         this.shard = shard;
         this.incarnation = incarnation;
         storage = new WitnessStorage(store, shard);
+        if (!storage.getMetadata().hasHistory() && hasReceivedRecords()) {
+            // Records without a promise show lost metadata, and not format version 1.
+            storage.saveMetadata(storage.getMetadata().toBuilder()
+                    .setHistory(getPromise().getEpoch() > 0 ? Histories.UNIDENTIFIED : Histories.EMPTY));
+        }
+    }
+
+    History getHistory() {
+        return storage.getMetadata().getHistory();
+    }
+
+    /** A primary names a history only once its first epoch start is committed. Until then the witness has none. */
+    private void adoptHistory(History committed) {
+        History adopted = getHistory().getId() == 0 && committed.getId() != 0 ? committed : getHistory();
+        if (!storage.getMetadata().hasHistory() || !adopted.equals(getHistory())) {
+            storage.saveMetadata(storage.getMetadata().toBuilder().setHistory(adopted));
+        }
     }
 
     EpochGrant getPromise() {
@@ -146,13 +165,14 @@ final class WitnessShard {
         lastAppendAtMs = nowMs;
     }
 
-    void append(WitnessAppend append, Consumer<WitnessAppendReply> output) {
+    void append(WitnessAppend append, History history, Consumer<WitnessAppendReply> output) {
         WitnessAppendReply.Builder reply = WitnessAppendReply.newBuilder()
                 .setEpoch(append.getGrant().getEpoch())
                 .setIncarnation(incarnation)
                 .setRound(append.getRound())
                 .setUsedCapacityPercent((int) (100 * WitnessStorage.computeUsedCapacity(store, environment)));
         if (acceptGrant(append.getGrant())) {
+            adoptHistory(history);
             reply.setResult(appendChunks(append, reply));
         } else {
             reply.setResult(Result.FENCED).setPromise(getPromise());

@@ -369,8 +369,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
     private <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
         handleLock.readLock().lock();
-        RocksDB handle = database;
         try {
+            RocksDB handle = database;
             if (handle == null) {
                 throw new IllegalStateException("The key-value store in directory=%s is closed".formatted(directory));
             }

@@ -29,11 +29,15 @@ public final class SalvagingKeyValueStore implements KeyValueStore {
             salvaging = true;
         }
         byte[] startKey = FIRST_KEY;
-        for (List<Row> rows; !(rows = copyRows(startKey, END_KEY, false)).isEmpty(); ) {
+        for (List<Row> rows = copyRows(startKey, END_KEY, false);
+                !rows.isEmpty();
+                rows = copyRows(startKey, END_KEY, false)) {
             startKey = Arrays.copyOf(rows.getLast().key(), rows.getLast().key().length + 1);
         }
         byte[] endKey = END_KEY;
-        for (List<Row> rows; !(rows = copyRows(startKey, endKey, true)).isEmpty(); ) {
+        for (List<Row> rows = copyRows(startKey, endKey, true);
+                !rows.isEmpty();
+                rows = copyRows(startKey, endKey, true)) {
             endKey = rows.getLast().key();
         }
         synchronized (this) {

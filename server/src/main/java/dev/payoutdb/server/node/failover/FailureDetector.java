@@ -68,6 +68,7 @@ public final class FailureDetector {
     private final ShardContext context;
     private final Host host;
     private final Survey survey;
+    private final CandidacyPreconditions preconditions;
     private final List<Long> epochChangesAtMs = new ArrayList<>();
     private @Nullable PromotionPlan requestedPlan;
     private long requestedAtMs;
@@ -84,6 +85,7 @@ public final class FailureDetector {
         this.context = context;
         this.host = host;
         survey = new Survey(context, scope);
+        preconditions = new CandidacyPreconditions(context);
         scope.onClose(this::cancelPrefetch);
         scope.schedule(0, () -> scope.repeat(POLL_INTERVAL_MS, this::pollIfSuspected));
     }
@@ -151,7 +153,7 @@ public final class FailureDetector {
         if (plan == null && host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs) {
             plan = findAutomaticPlan(statuses);
         }
-        if (plan != null && survey.hasCurrentRecord() && !context.getState().isReloading()) {
+        if (plan != null && survey.hasCurrentRecord() && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
             host.startElection(createInputs(plan, statuses));
         }
@@ -312,6 +314,7 @@ public final class FailureDetector {
         EpochStart start = EpochStart.newBuilder()
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
+                .setHistory(context.historyGuard().proposeHistory())
                 .setOldPrimary(
                         survey.getHighestPromise().getEpoch() > 0
                                 ? survey.getHighestPromise().getNode()

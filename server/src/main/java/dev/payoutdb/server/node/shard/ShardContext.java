@@ -20,7 +20,12 @@ import java.util.List;
 
 /** What every role of a node works with. */
 public record ShardContext(
-        Environment environment, int shard, Messenger messenger, LogStore logStore, StateMachine stateMachine) {
+        Environment environment,
+        int shard,
+        Messenger messenger,
+        LogStore logStore,
+        StateMachine stateMachine,
+        HistoryGuard historyGuard) {
 
     /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */
     public static final long NEVER_MS = Long.MIN_VALUE / 2;

@@ -3,9 +3,11 @@ package dev.payoutdb.server.node.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ClaimFence;
+import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
@@ -60,6 +62,7 @@ final class RecordApplier {
                 case OUTCOME -> outbox.applyOutcome(record.getOutcome(), stamp);
                 case EPOCH_START -> {
                     // An epoch start is alone in its chunk, so repeating the chunk repeats nothing else.
+                    applyHistory(record.getEpochStart());
                     if (!ledgers.applyEpochStart(record.getEpochStart(), stamp)) {
                         return false;
                     }
@@ -76,6 +79,13 @@ final class RecordApplier {
         updater.packFinishedPayouts();
         header.setApplied(Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
         return true;
+    }
+
+    /** The first ID in the committed log stays, so a successor reuses one that its predecessor appended. */
+    private void applyHistory(EpochStart start) {
+        if (state.tables.header.getHistory().getId() == 0) {
+            state.tables.header.setHistory(start.hasHistory() ? start.getHistory() : Histories.UNIDENTIFIED);
+        }
     }
 
     /** The primary appends a claim or a payout only for a key that has none, so neither is looked up here. */

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -21,7 +22,7 @@ final class StateMigration {
     private static final int PAGE_BYTES = 1 << 20;
 
     /** The conversions from version 1 to version 2, in order. */
-    private static final List<Step> STEPS = List.of();
+    private static final List<Step> STEPS = List.of((_, header) -> header.setHistory(Histories.UNIDENTIFIED));
 
     /**
      * One conversion. It must accept rows that it has already converted. Nodes migrate at different log positions, so its

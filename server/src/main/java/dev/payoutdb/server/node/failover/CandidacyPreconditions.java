@@ -1,0 +1,66 @@
+package dev.payoutdb.server.node.failover;
+
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.server.node.shard.ShardContext;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides whether this node may take an epoch, and tells operators why it may not. */
+final class CandidacyPreconditions {
+    private static final Logger LOG = LoggerFactory.getLogger(CandidacyPreconditions.class);
+    private static final long REPORT_LIFETIME_MS = 2_000;
+
+    private final ShardContext context;
+    private String blocker = "";
+    private long blockedAtMs = ShardContext.NEVER_MS;
+
+    CandidacyPreconditions(ShardContext context) {
+        this.context = context;
+        context.environment().conditions().addSource(this::reportConditions);
+    }
+
+    boolean areMet(PromotionPlan plan, List<WitnessStatus> statuses) {
+        if (context.getState().isReloading()) {
+            return false;
+        }
+        String previous = blocker;
+        blocker = findBlocker(plan, statuses).orElse("");
+        blockedAtMs = context.getMonotonicMs();
+        if (!blocker.isEmpty() && !blocker.equals(previous)) {
+            LOG.warn("This node takes no epoch, because {}", blocker);
+        }
+        return blocker.isEmpty();
+    }
+
+    private Optional<String> findBlocker(PromotionPlan plan, List<WitnessStatus> statuses) {
+        if (!context.environment().network().isReachableByName()) {
+            return Optional.of(
+                    "no peer has reached it at the address that the peer's topology file gives for its name");
+        }
+        boolean startsNewCluster = !plan.isForced()
+                && context.getLog().getCommittedPosition() == 0
+                && statuses.stream().allMatch(status -> status.getLog().getEndPosition() == 0);
+        List<String> nodes = context.historyGuard().findNodesNotKnownEmpty();
+        if (startsNewCluster && !nodes.isEmpty()) {
+            return Optional.of(
+                    "the witnesses are empty, and a new history starts only when every node is empty too. These nodes have data or do not answer: "
+                            + String.join(", ", nodes));
+        }
+        return Optional.empty();
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        if (!blocker.isEmpty() && context.getMonotonicMs() - blockedAtMs <= REPORT_LIFETIME_MS) {
+            sink.add(
+                    "candidacy_blocked",
+                    Severity.WARNING,
+                    context.getName(),
+                    "It cannot become the primary, because %s.".formatted(blocker),
+                    "See 'Damaged and foreign data' in the runbook.");
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package dev.payoutdb.server.node.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.payoutdb.core.Histories;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.History;
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's network, on which the processes of another history count as absent. It adds this node's history to the
+ * messages that it sends, and drops those that name an incompatible one. See journal/history-ids.md.
+ */
+public final class HistoryGuard implements Network, StateListener {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
+    private static final int WITNESS_QUORUM = 2;
+    private static final long OBSERVATION_LIFETIME_MS = 5_000;
+    private static final String REMEDY =
+            "If its data directory is from another cluster or from before a restore, stop it, move the directory away, and start it empty.";
+
+    private static final class Peer {
+        final boolean isWitness;
+        History history = Histories.EMPTY;
+        long observedAtMs;
+
+        Peer(boolean isWitness) {
+            this.isWitness = isWitness;
+        }
+    }
+
+    private final Environment environment;
+    private final int shard;
+    private final ShardLog log;
+    private final ShardState state;
+
+    /** The witnesses and the shard's nodes, with the history in their last message. */
+    private final Map<String, Peer> peers = new TreeMap<>();
+
+    private History own;
+    private History announced = Histories.EMPTY;
+
+    /** Whether the data with which this node started is known to belong to the running cluster. */
+    private boolean confirmed;
+
+    public HistoryGuard(Environment environment, int shard, ShardLog log, ShardState state) {
+        this.environment = environment;
+        this.shard = shard;
+        this.log = log;
+        this.state = state;
+        own = Protos.parse(History.parser(), log.getMetadata());
+        checkState(
+                Histories.areCompatible(own, state.getHeader().getHistory()),
+                "The journal has history=%s, but the state has history=%s. Move the data directory away, and start this node empty.",
+                Histories.formatId(own),
+                Histories.formatId(state.getHeader().getHistory()));
+        onApplied();
+        confirmed = Histories.isEmpty(own) && log.getCommittedPosition() == 0;
+        state.addListener(this);
+        environment.conditions().addSource(this::reportConditions);
+    }
+
+    /** Adopts the history of a committed epoch start. The journal has a copy, because either store may be replaced alone. */
+    @Override
+    public void onApplied() {
+        History applied = state.getHeader().getHistory();
+        if (own.getId() == 0 && !Histories.isEmpty(applied) && !applied.equals(own)) {
+            LOG.info("Adopting history={}", Histories.formatId(applied));
+            own = applied;
+            log.setMetadata(own.toByteString());
+        }
+    }
+
+    /** Returns the history for an epoch start: the present one, or a new one if none has an ID. */
+    public History proposeHistory() {
+        History expected = getExpectedHistory();
+        return expected.getId() != 0
+                ? expected
+                : expected.toBuilder().setId(environment.createRandomId()).build();
+    }
+
+    /** Returns the shard's nodes that are not known to be empty. A new cluster's history may start only if there is none. */
+    public List<String> findNodesNotKnownEmpty() {
+        return environment.getTopology().getNodes(shard).stream()
+                .map(ProcessSpec::name)
+                .filter(node -> !isKnownEmpty(node))
+                .toList();
+    }
+
+    private boolean isKnownEmpty(String node) {
+        if (node.equals(environment.processName())) {
+            return Histories.isEmpty(own);
+        }
+        Peer peer = peers.get(node);
+        return peer != null && isRecent(peer) && Histories.isEmpty(peer.history);
+    }
+
+    /** An empty node takes the word of a primary, or else of most witnesses, or else of most nodes. */
+    private History getExpectedHistory() {
+        if (!Histories.isEmpty(own)) {
+            return own;
+        }
+        return Histories.isEmpty(announced)
+                ? findMostCommonHistory(true)
+                        .or(() -> findMostCommonHistory(false))
+                        .orElse(Histories.EMPTY)
+                : announced;
+    }
+
+    private Optional<History> findMostCommonHistory(boolean amongWitnesses) {
+        List<History> histories = peers.values().stream()
+                .filter(peer -> peer.isWitness == amongWitnesses && !Histories.isEmpty(peer.history))
+                .map(peer -> peer.history)
+                .toList();
+        return histories.stream().max(Comparator.comparingInt(history -> Collections.frequency(histories, history)));
+    }
+
+    @Override
+    public void send(String peer, Envelope envelope) {
+        ProcessSpec receiver = environment.getTopology().findProcess(peer).orElse(null);
+        if (receiver == null || receiver.kind() == ProcessKind.ROUTER) {
+            environment.network().send(peer, envelope);
+            return;
+        }
+        // Nodes learn whether this one is empty. A witness of another history must refuse an empty candidate too.
+        History history = receiver.kind() == ProcessKind.NODE ? own : getExpectedHistory();
+        environment
+                .network()
+                .send(peer, envelope.toBuilder().setHistory(history).build());
+    }
+
+    @Override
+    public void setReceiver(Receiver receiver) {
+        environment.network().setReceiver((peer, envelope) -> {
+            if (admitMessage(peer, envelope)) {
+                receiver.receive(peer, envelope);
+            }
+        });
+    }
+
+    private boolean admitMessage(String peerName, Envelope envelope) {
+        ProcessSpec sender = environment.getTopology().findProcess(peerName).orElse(null);
+        if (sender == null || (sender.kind() != ProcessKind.WITNESS && sender.shard() != shard)) {
+            // A read with a token needs no contact with the primary, so another history's rows could answer it.
+            return confirmed || !envelope.hasReadRequest();
+        }
+        Peer peer = peers.computeIfAbsent(peerName, _ -> new Peer(sender.kind() == ProcessKind.WITNESS));
+        peer.history = envelope.getHistory();
+        peer.observedAtMs = environment.loop().monotonicMillis();
+        if (envelope.hasPrimaryAnnouncement()) {
+            announced = peer.history;
+        }
+        if (!Histories.areCompatible(getExpectedHistory(), peer.history)) {
+            confirmed &= countWitnesses(false) < WITNESS_QUORUM;
+            return false;
+        }
+        if (!confirmed) {
+            confirmed = envelope.hasPrimaryAnnouncement() || countWitnesses(true) >= WITNESS_QUORUM;
+        }
+        return true;
+    }
+
+    /** Counts the witnesses that have a history, and whose compatibility with this node's is {@code compatible}. */
+    private long countWitnesses(boolean compatible) {
+        return peers.values().stream()
+                .filter(peer -> peer.isWitness
+                        && !Histories.isEmpty(peer.history)
+                        && Histories.areCompatible(own, peer.history) == compatible)
+                .count();
+    }
+
+    private boolean isRecent(Peer peer) {
+        return environment.loop().monotonicMillis() - peer.observedAtMs <= OBSERVATION_LIFETIME_MS;
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        boolean isForeign =
+                !confirmed && (countWitnesses(false) >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
+        peers.forEach((name, peer) -> {
+            if (!isRecent(peer) || Histories.areCompatible(own, peer.history)) {
+                return;
+            }
+            if (isForeign) {
+                reportForeign(sink, environment.processName(), own, peer.history);
+            } else if (confirmed) {
+                reportForeign(sink, name, peer.history, own);
+            }
+        });
+    }
+
+    private void reportForeign(Conditions.Sink sink, String process, History stored, History expected) {
+        sink.add(
+                "foreign_history",
+                Severity.WARNING,
+                process,
+                "Its data has history %s, but shard %d has history %s. It counts as absent, and keeps its files."
+                        .formatted(Histories.formatId(stored), shard, Histories.formatId(expected)),
+                REMEDY);
+    }
+
+    @Override
+    public void keepConnected(String peer) {
+        environment.network().keepConnected(peer);
+    }
+
+    @Override
+    public boolean isReachableByName() {
+        return environment.network().isReachableByName();
+    }
+}
