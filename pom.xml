@@ -122,6 +122,18 @@
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
       </dependency>
+      <!-- Only its check digits are used, which need none of its dependencies. -->
+      <dependency>
+        <groupId>commons-validator</groupId>
+        <artifactId>commons-validator</artifactId>
+        <version>1.11.0</version>
+        <exclusions>
+          <exclusion>
+            <groupId>*</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>

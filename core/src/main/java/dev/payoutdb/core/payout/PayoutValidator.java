@@ -47,7 +47,10 @@ public final class PayoutValidator {
             throw new InvalidPayoutException("destination", "is required");
         }
         Destination destination = request.getDestination();
-        validateIdentifier("destination.routing_number", destination.getRoutingNumber(), MAX_BANK_NUMBER_LENGTH);
+        if (!destination.getRoutingNumber().isEmpty()
+                || !DestinationRules.hasIbanPrefix(destination.getAccountNumber())) {
+            validateIdentifier("destination.routing_number", destination.getRoutingNumber(), MAX_BANK_NUMBER_LENGTH);
+        }
         validateIdentifier("destination.account_number", destination.getAccountNumber(), MAX_BANK_NUMBER_LENGTH);
         validateIdentifier("destination.holder_name", destination.getHolderName(), MAX_HOLDER_NAME_LENGTH);
         validateText("reference", request.getReference(), MAX_REFERENCE_LENGTH);

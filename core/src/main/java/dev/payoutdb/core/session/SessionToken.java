@@ -34,6 +34,9 @@ public final class SessionToken {
     /** The longest accepted text. A token that covers 400 shards has under 4,500 characters. */
     public static final int MAX_TEXT_LENGTH = 16_384;
 
+    /** Each query carries its shard's entries, so their number multiplies the work of a bulk lookup. */
+    private static final int MAX_EPOCHS_PER_SHARD = 32;
+
     private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -69,6 +72,10 @@ public final class SessionToken {
         for (String part : text.split(",", -1)) {
             SessionToken token = decodeOne(part.strip(), clusterHash, shardCount);
             merged = merged == null ? token : merged.merge(token);
+            if (merged.hasMoreEpochsOfAShard(MAX_EPOCHS_PER_SHARD)) {
+                throw new InvalidTokenException(
+                        "The session token names more than %d epochs of one shard.".formatted(MAX_EPOCHS_PER_SHARD));
+            }
         }
         return requireNonNull(merged);
     }
@@ -168,8 +175,12 @@ public final class SessionToken {
 
     /** Returns whether {@link #getPoints} has several entries for any shard. */
     public boolean hasSeveralEpochsOfAShard() {
-        for (int offset = STRIDE; offset < entries.length; offset += STRIDE) {
-            if (entries[offset] == entries[offset - STRIDE]) {
+        return hasMoreEpochsOfAShard(1);
+    }
+
+    private boolean hasMoreEpochsOfAShard(int epochCount) {
+        for (int offset = epochCount * STRIDE; offset < entries.length; offset += STRIDE) {
+            if (entries[offset] == entries[offset - epochCount * STRIDE]) {
                 return true;
             }
         }

@@ -11,9 +11,17 @@ public final class CsvCells {
     /** Starts the first cell of an export's rows after the payouts. A key that starts so gets an apostrophe. */
     public static final String TRAILER_PREFIX = "#";
 
+    private static final String MONTH =
+            "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?";
+
     /** Text that starts with a letter is no formula or number, but these forms are read as a date or a boolean. */
     private static final Pattern DATE_OR_BOOLEAN = Pattern.compile(
             "(?i)(true|false)\\s*|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/ .]*\\d[-/ .,\\d]*");
+
+    /** An integer of up to 15 digits without a leading zero is the only number that is saved as it was read. */
+    private static final Pattern REWRITTEN_NUMBER_OR_DATE = Pattern.compile(
+            "(?![1-9]\\d{0,14}$|0$)([-+$(]?[\\d.,]*\\d\\.?([eE][-+]?\\d+)?[%)]?|\\d{1,4}([-/: ]\\d{1,4}){1,2}([ T]\\d+:[\\d:.]+)?|\\d{1,4}[-/ ]?(?i:"
+                    + MONTH + ")([-/ ]\\d{1,4})?|(?i:" + MONTH + ")[-/ ]?\\d{1,4}([-/ ,]+\\d{2,4})?)");
 
     private CsvCells() {}
 
@@ -25,6 +33,11 @@ public final class CsvCells {
         boolean isPlain = Character.isLetter(text.codePointAt(0))
                 && !DATE_OR_BOOLEAN.matcher(text).matches();
         return (isPlain ? "\"" : "\"'") + ControlCharacters.escape(text).replace("\"", "\"\"") + '"';
+    }
+
+    /** Returns whether a spreadsheet may read {@code text} as a number or a date, and save it in another form. */
+    public static boolean mayBeRewritten(String text) {
+        return REWRITTEN_NUMBER_OR_DATE.matcher(text).matches();
     }
 
     /** Removes the apostrophe that {@link #quoteText} adds. */

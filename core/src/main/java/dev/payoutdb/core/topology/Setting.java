@@ -53,6 +53,8 @@ public enum Setting {
     PULL_HOLD_MS(400, 0, 3_600_000),
     /** How long a router holds and resends a write before it gives up. */
     WRITE_TIMEOUT_MS(10_000, 1, 3_600_000),
+    /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
+    MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
     /** How long a router tries to answer a read before it refuses. */
     READ_TIMEOUT_MS(2_000, 1, 3_600_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */

@@ -2,6 +2,8 @@ package dev.payoutdb.server.router;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client request to write payouts: each key is claimed on its shard, and then its payout is written. */
 final class BatchWrite {
@@ -66,16 +69,28 @@ final class BatchWrite {
                 setResult(index, createRefusal(write, ErrorCode.OVERLOADED, "Too many writes are in progress."));
             } else {
                 admitted.add(write);
-                sequencesByKey
-                        .computeIfAbsent(
-                                write.request.getIdempotencyKey(), _ -> createSequence(WriteStage.CLAIM, write))
-                        .append(write);
+                write.creationRefusal = findCreationRefusal(write.request);
+                if (write.creationRefusal == null) {
+                    sequencesByKey
+                            .computeIfAbsent(
+                                    write.request.getIdempotencyKey(), _ -> createSequence(WriteStage.CLAIM, write))
+                            .append(write);
+                }
                 sequencesByAccount
                         .computeIfAbsent(write.request.getAccountId(), _ -> createSequence(WriteStage.PAYOUT, write))
                         .append(write);
             }
         }
         sequencesByKey.values().forEach(WriteSequence::submitRun);
+    }
+
+    private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
+        try {
+            NewPayoutRules.validate(request, environment.getSetting(Setting.MAX_AMOUNT_USD));
+            return null;
+        } catch (InvalidPayoutException e) {
+            return RouterError.create(ErrorCode.INVALID_REQUEST, requireNonNull(e.getMessage()), e.getField());
+        }
     }
 
     private WriteSequence createSequence(WriteStage stage, PendingWrite write) {
@@ -113,7 +128,13 @@ final class BatchWrite {
                 showPayout(write, result.getPayout(), nodeName);
                 finishWrite(write, createConflict(ConflictFields.findDifference(write.request, result.getPayout())));
             }
-            case STALE_CLAIM -> claimAgain(write);
+            case STALE_CLAIM -> {
+                if (write.creationRefusal == null) {
+                    claimAgain(write);
+                } else {
+                    finishWrite(write, new Result.Failure<>(write.creationRefusal));
+                }
+            }
             case INVALID_REPLACEMENT ->
                 rejectWrite(
                         write,
@@ -125,13 +146,15 @@ final class BatchWrite {
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));
             case TOKEN_NOT_REACHED ->
-                rejectWrite(
-                        write,
+                dispatcher.futureTokens.refineRefusal(
+                        write.accountShard,
+                        getTokenPoints(write.accountShard),
                         RouterError.createRefusal(
                                 ErrorCode.TOKEN_NOT_REACHED,
                                 "The primary of shard " + write.accountShard + " has not reached the session token.",
                                 false,
-                                environment.random()));
+                                environment.random()),
+                        error -> rejectWrite(write, error));
             case OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
                 finishWrite(
                         write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, "The primary's reply is unknown."));

@@ -3,6 +3,7 @@ package dev.payoutdb.server.router;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ShardMap;
+import org.jspecify.annotations.Nullable;
 
 /** One payout of a client's request, on its way through the claim and the write. */
 final class PendingWrite {
@@ -14,6 +15,10 @@ final class PendingWrite {
     final int accountShard;
     /** The epoch that committed the key's claim, or 0 while there is none. */
     long claimEpoch;
+    /** Why the request may not create a payout. It is then sent without a claim, so that it can only replay a stored one. */
+    @Nullable
+    RouterError creationRefusal;
+
     /** How often the payout itself was sent. Once it was, the network may deliver it at any later time. */
     int sendCount;
 

@@ -65,6 +65,7 @@ final class ReadDispatcher {
     private final EventLoop loop;
     private final SendTimer sendTimer;
     private final NodeDirectory directory;
+    private final FutureTokenCheck futureTokens;
     private final ReplicaSelector selector;
     private final ReadCache cache;
     private final Map<String, Batch> openBatchesByNode = new HashMap<>();
@@ -80,7 +81,8 @@ final class ReadDispatcher {
     private boolean sweepScheduled;
     private boolean hedgingDeferred;
 
-    ReadDispatcher(Environment environment, NodeDirectory directory) {
+    ReadDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
+        this.futureTokens = futureTokens;
         this.environment = environment;
         this.loop = environment.loop();
         this.sendTimer = new SendTimer(
@@ -320,6 +322,11 @@ final class ReadDispatcher {
                                         "code",
                                         code.name().toLowerCase(Locale.ROOT)))
                 .increment();
+        if (error.code() == ErrorCode.TOKEN_NOT_REACHED && read.reachedPrimary) {
+            read.finished = true;
+            futureTokens.refineRefusal(read.shard, read.tokenPoints, error, refined -> failRead(read, refined));
+            return;
+        }
         if (error.code() != ErrorCode.OVERLOADED || pendingCount > MAX_PENDING_COUNT) {
             failRead(read, error);
             return;

@@ -41,9 +41,10 @@ public final class Router {
     public Router(Environment environment) {
         this.environment = environment;
         this.directory = new NodeDirectory(environment, this::onPrimaryChanged);
-        this.writes = new WriteDispatcher(environment, directory);
-        this.reads = new ReadDispatcher(environment, directory);
         this.control = new ControlClient(environment, directory);
+        FutureTokenCheck futureTokens = new FutureTokenCheck(directory, control);
+        this.writes = new WriteDispatcher(environment, directory, futureTokens);
+        this.reads = new ReadDispatcher(environment, directory, futureTokens);
     }
 
     /** Installs the network's receiver, and begins to poll the nodes. */

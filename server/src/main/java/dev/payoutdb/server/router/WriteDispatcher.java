@@ -11,13 +11,16 @@ final class WriteDispatcher {
     /** Leaves room for the other shards while one is unavailable. */
     private static final int MAX_PENDING_COUNT_PER_SHARD = 30_000;
 
+    final FutureTokenCheck futureTokens;
+
     private final List<WriteChannel> claimChannels = new ArrayList<>();
     private final List<WriteChannel> payoutChannels = new ArrayList<>();
     private final int[] pendingCountByShard;
     private int pendingCount;
     private long pendingBytes;
 
-    WriteDispatcher(Environment environment, NodeDirectory directory) {
+    WriteDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
+        this.futureTokens = futureTokens;
         pendingCountByShard = new int[environment.getTopology().getShardCount()];
         for (int shard = 0; shard < pendingCountByShard.length; shard++) {
             claimChannels.add(new WriteChannel(environment, directory, shard, WriteStage.CLAIM));

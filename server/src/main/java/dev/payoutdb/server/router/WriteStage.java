@@ -17,7 +17,7 @@ enum WriteStage {
     }
 
     boolean isReady(PendingWrite write) {
-        return this == CLAIM || write.claimEpoch != 0;
+        return this == CLAIM || write.claimEpoch != 0 || write.creationRefusal != null;
     }
 
     Envelope.Builder createRequest(List<PendingWrite> writes, long epoch) {

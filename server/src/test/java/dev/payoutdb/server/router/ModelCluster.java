@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -79,6 +80,11 @@ final class ModelCluster {
 
     static PayoutRequest createPayout(String key, String accountId, long amountMinor) {
         return PayoutRequest.newBuilder()
+                .setCurrency("USD")
+                .setDestination(Destination.newBuilder()
+                        .setRoutingNumber("011000015")
+                        .setAccountNumber("123")
+                        .setHolderName("Zoë"))
                 .setIdempotencyKey(key)
                 .setAccountId(accountId)
                 .setAmountMinor(amountMinor)

@@ -27,7 +27,10 @@ public final class ClusterConfig {
     private static final List<Site> NODE_SITES = List.of(Site.EAST, Site.WEST, Site.EAST, Site.EAST, Site.WEST);
     private static final int WITNESSES_PER_GROUP = 3;
 
-    private final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
+    /** Clients draw amounts up to the largest that the API can express. */
+    private final Map<Setting, Long> settings =
+            new EnumMap<>(Map.of(Setting.MAX_AMOUNT_USD, Setting.MAX_AMOUNT_USD.getMaximum()));
+
     private int shardCount = 1;
     private boolean oneRegionWitnesses;
     private boolean manualSignOff;

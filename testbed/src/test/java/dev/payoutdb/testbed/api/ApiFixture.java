@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
@@ -37,6 +38,7 @@ final class ApiFixture implements AutoCloseable {
                 .setShardCount(SHARD_COUNT)
                 .setWitnessLayout(witnessLayout)
                 .setManualSignOff(true)
+                .putSetting(Setting.MAX_AMOUNT_USD, Setting.MAX_AMOUNT_USD.getMaximum())
                 .setLatencyEnabled(false)
                 .keepBodiesInPrimarySite()
                 .applyShortRunSettings());

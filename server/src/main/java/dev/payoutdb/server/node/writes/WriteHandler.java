@@ -146,7 +146,7 @@ public final class WriteHandler {
                     CLIENT_SOURCE);
             return () -> compareWithExisting(key, write.getBody());
         }
-        if (write.getClaimEpoch() < getMinimumClaimEpoch(key)) {
+        if (write.getClaimEpoch() == 0 || write.getClaimEpoch() < getMinimumClaimEpoch(key)) {
             return () -> createResult(Outcome.STALE_CLAIM).build();
         }
         if (!appender.isReplacementValid(request)) {

@@ -1,0 +1,121 @@
+package dev.payoutdb.core.payout;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import dev.payoutdb.core.proto.Destination;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.validator.routines.IBANValidator;
+import org.apache.commons.validator.routines.checkdigit.ABANumberCheckDigit;
+
+/**
+ * Refuses destinations that are certainly wrong. It checks the formats that identify themselves, IBANs and US routing numbers,
+ * and accepts any other country's.
+ */
+final class DestinationRules {
+    private static final String ROUTING_FIELD = "destination.routing_number";
+    private static final String ACCOUNT_FIELD = "destination.account_number";
+    private static final String HOLDER_FIELD = "destination.holder_name";
+    private static final int ABA_LENGTH = 9;
+
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final CharMatcher ALPHANUMERICS = DIGITS.or(CharMatcher.inRange('A', 'Z'))
+            .or(CharMatcher.inRange('a', 'z'))
+            .precomputed();
+
+    /** The punctuation of national formats, and of payment addresses such as telephone numbers and UPI IDs. */
+    private static final CharMatcher NUMBER_CHARACTERS =
+            ALPHANUMERICS.or(CharMatcher.anyOf(" -./,+@_")).precomputed();
+
+    private record Defect(Pattern pattern, String cause) {
+        Defect(String regex, String cause) {
+            this(Pattern.compile(regex, Pattern.CASE_INSENSITIVE), cause);
+        }
+    }
+
+    private static final List<Defect> DEFECTS = List.of(
+            new Defect(
+                    ".*[*\u2022\u2026].*|(x[- ]?){2,}[-\\d ]*|\\.{2,}.*|[-\\d ]+x{3,}[-x\\d ]*",
+                    "is masked, as in an export. Use the whole number, or reissue the stored payout."),
+            new Defect(
+                    "#?n[/.]?a\\.?|null|nil|none|nan|tb[acd]|unknown|undefined|missing|pending|[-./_ ]+",
+                    "is a placeholder, and not a bank number"),
+            new Defect(
+                    "(iban|bic|swift|aba|acct|account|routing)[ :#].*|iban.{15,}",
+                    "starts with a label. Give only the number."),
+            new Defect(
+                    "\\d\\d?[/.]\\d\\d?[/.](19|20)\\d\\d|\\d\\d?[- ](jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)([- ]\\d+)?",
+                    "is a date, as when a spreadsheet has converted a sort code"),
+            new Defect("\\d([.,]\\d+e\\+?|e\\+)\\d+", "is in scientific notation, so it has lost digits"));
+
+    private DestinationRules() {}
+
+    static void validate(Destination destination, String currency) throws InvalidPayoutException {
+        String routingNumber = destination.getRoutingNumber();
+        String accountNumber = destination.getAccountNumber();
+        validateNumber(ROUTING_FIELD, routingNumber);
+        validateNumber(ACCOUNT_FIELD, accountNumber);
+        if (CharMatcher.is('0').matchesAllOf(accountNumber)) {
+            throw new InvalidPayoutException(ACCOUNT_FIELD, "has only zeros");
+        }
+        if (hasIbanPrefix(accountNumber)) {
+            if (!IBANValidator.getInstance().isValid(Ascii.toUpperCase(ALPHANUMERICS.retainFrom(accountNumber)))) {
+                throw new InvalidPayoutException(ACCOUNT_FIELD, "is an IBAN with wrong check digits or a wrong length");
+            }
+        } else if (currency.equals("USD") && isInvalidAbaNumber(routingNumber)) {
+            throw new InvalidPayoutException(
+                    ROUTING_FIELD,
+                    "is not a US routing number, which has 9 digits and ends in a check digit"
+                            + (isAbaNumber(accountNumber)
+                                    ? ". account_number is one, so the two may be swapped."
+                                    : ""));
+        }
+        NewPayoutRules.validateDecoding(HOLDER_FIELD, destination.getHolderName());
+        if (destination.getHolderName().isBlank()) {
+            throw new InvalidPayoutException(HOLDER_FIELD, "has only spaces");
+        }
+    }
+
+    /** Returns whether {@code accountNumber} starts with the code of a country that has IBANs, and two digits. */
+    static boolean hasIbanPrefix(String accountNumber) {
+        String number = accountNumber.stripLeading();
+        return number.length() > 4
+                && !DIGITS.matches(number.charAt(0))
+                && DIGITS.matchesAllOf(number.subSequence(2, 4))
+                && number.indexOf('@') < 0
+                && IBANValidator.getInstance().hasValidator(Ascii.toUpperCase(number));
+    }
+
+    private static void validateNumber(String field, String number) throws InvalidPayoutException {
+        if (DIGITS.matchesAllOf(number)) {
+            return;
+        }
+        for (Defect defect : DEFECTS) {
+            if (defect.pattern().matcher(number.strip()).matches()) {
+                throw new InvalidPayoutException(field, defect.cause());
+            }
+        }
+        int index = number.isBlank() ? 0 : NUMBER_CHARACTERS.negate().indexIn(number);
+        if (index >= 0) {
+            throw new InvalidPayoutException(
+                    field,
+                    "has the character U+%04X at index %d, which no bank number has"
+                            .formatted(number.codePointAt(index), index));
+        }
+    }
+
+    /** Dollars also go to other countries. Their numeric bank codes are shorter, except Canada's, which start with 00. */
+    private static boolean isInvalidAbaNumber(String routingNumber) {
+        String digits = CharMatcher.anyOf(" -").removeFrom(routingNumber);
+        if (!DIGITS.matchesAllOf(digits)) {
+            return false;
+        }
+        return digits.length() == ABA_LENGTH
+                ? !digits.startsWith("00") && !isAbaNumber(digits)
+                : digits.length() >= ABA_LENGTH - 1 && digits.length() == routingNumber.length();
+    }
+
+    private static boolean isAbaNumber(String number) {
+        return number.length() == ABA_LENGTH && ABANumberCheckDigit.ABAN_CHECK_DIGIT.isValid(number);
+    }
+}

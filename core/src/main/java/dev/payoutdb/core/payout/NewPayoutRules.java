@@ -1,0 +1,60 @@
+package dev.payoutdb.core.payout;
+
+import com.google.common.base.CharMatcher;
+import dev.payoutdb.core.proto.PayoutRequest;
+import java.text.Normalizer;
+
+/**
+ * The rules that a request must meet to create a payout, beside the limits of {@link PayoutValidator}. A request that breaks one
+ * can still replay a stored payout, so these rules can become stricter without stranding anything that was accepted earlier.
+ */
+public final class NewPayoutRules {
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
+    /** Letters and marks without a glyph: the grapheme joiner, the Hangul fillers and the variation selectors. */
+    private static final CharMatcher BLANK_GLYPHS =
+            CharMatcher.anyOf("\u034F\u115F\u1160\u3164\uFFA0").or(CharMatcher.inRange('\uFE00', '\uFE0F'));
+
+    private NewPayoutRules() {}
+
+    /** Checks a request that {@link PayoutValidator#validate} has accepted. */
+    public static void validate(PayoutRequest request, long maxAmountUsd) throws InvalidPayoutException {
+        validateSpelling("idempotency_key", request.getIdempotencyKey());
+        validateSpelling("account_id", request.getAccountId());
+        CurrencyRules.validate(request.getCurrency(), request.getAmountMinor(), maxAmountUsd);
+        DestinationRules.validate(request.getDestination(), request.getCurrency());
+    }
+
+    /** Refuses an identifier that looks like a different one, or that an HTTP header would alter. */
+    public static void validateSpelling(String field, String identifier) throws InvalidPayoutException {
+        if (identifier.startsWith(" ") || identifier.endsWith(" ")) {
+            throw new InvalidPayoutException(field, "must not start or end with a space");
+        }
+        if (CharMatcher.ascii().matchesAllOf(identifier)) {
+            return;
+        }
+        validateDecoding(field, identifier);
+        for (int codePoint : identifier.codePoints().toArray()) {
+            if (isInvisible(codePoint)) {
+                throw new InvalidPayoutException(field, "has the invisible character U+%04X".formatted(codePoint));
+            }
+        }
+        if (!Normalizer.isNormalized(identifier, Normalizer.Form.NFC)) {
+            throw new InvalidPayoutException(
+                    field, "is not in Unicode form NFC, so it differs from text that looks the same");
+        }
+    }
+
+    static void validateDecoding(String field, String text) throws InvalidPayoutException {
+        if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw new InvalidPayoutException(
+                    field, "has the replacement character U+FFFD, so it was decoded with the wrong encoding or locale");
+        }
+    }
+
+    private static boolean isInvisible(int codePoint) {
+        return Character.getType(codePoint) == Character.FORMAT
+                || (Character.isSpaceChar(codePoint) && codePoint != ' ')
+                || (Character.isBmpCodePoint(codePoint) && BLANK_GLYPHS.matches((char) codePoint));
+    }
+}

@@ -1,0 +1,106 @@
+package dev.payoutdb.core.payout;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.payoutdb.core.proto.Destination;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.topology.Setting;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NewPayoutRulesTest {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "USD|021000021|004401928374",
+                "USD|000312345|1234567",
+                "USD|BOFAUS3NXXX|12345678",
+                "USD|12345-003|1234567",
+                "EUR|COBADEFFXXX|de89 3704 0044 0532 0130 00",
+                "EUR|''|FR1420041010050500013M02606",
+                "GBP|20-11-75|12345678",
+                "CAD|081512345|1234567",
+                "AUD|062-000|12345678",
+                "NZD|01-0102|01-0102-0123456-00",
+                "INR|HDFC0001234|worker_1@bank",
+                "CZK|0800|19-2000145399/0800",
+                "NOK|DNBANOKK|8601.11.17947",
+                "BRL|001|12345-X",
+                "KES|MPESA|+254700000000",
+                "MXN|002|002010077777777771",
+                "CNY|102100099996|6222020200112233445",
+                "JPY|0005001|1234567"
+            })
+    void acceptsNationalFormat(String currency, String routingNumber, String accountNumber) {
+        assertThatCode(() -> validate(createRequest(currency, routingNumber, accountNumber)))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "USD|021000021|****8374|masked",
+                "USD|021000021|XXXX-XXXX-8374|masked",
+                "USD|021000021|...8374|masked",
+                "USD|021000022|4401928374|check digit",
+                "USD|0210-0002-2|4401928374|check digit",
+                "USD|21000021|4401928374|9 digits",
+                "USD|4401928374|021000021|swapped",
+                "USD|N/A|4401928374|placeholder",
+                "USD|021000021|null|placeholder",
+                "USD|021000021|0000|zeros",
+                "USD|021000021|4.40193E+09|scientific",
+                "USD|021000021|4401\u200b928374|U+200B",
+                "USD|''|4401928374|required",
+                "EUR|COBADEFF|DE88370400440532013000|check digits",
+                "EUR|COBADEFF|DE8937040044|length",
+                "EUR|COBADEFF|DE89\u00a0370400440532013000|U+00A0",
+                "EUR|COBADEFF|IBAN DE89370400440532013000|label",
+                "GBP|3/12/2004|12345678|date",
+                "HRK|ZABAHR2X|12345678|withdrawn"
+            })
+    void refusesDestinationOrCurrency(
+            String currency, String routingNumber, String accountNumber, String expectedCause) {
+        assertThatThrownBy(() -> validate(createRequest(currency, routingNumber, accountNumber)))
+                .hasMessageContaining(expectedCause)
+                .hasMessageNotContaining(accountNumber);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k ", " k", "Ma\u0308rz", "M\ufffd\ufffdrz", "k\u200b1", "k\u00a01", "\ufeffk", "k\ufe0f"})
+    void refusesKeyThatLooksLikeAnother(String key) {
+        assertThatThrownBy(() -> validate(createRequest("USD", "021000021", "1").setIdempotencyKey(key)))
+                .hasMessageStartingWith("idempotency_key");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"USD,10000000000", "JPY,10000000000", "KWD,100000000000", "IDR,100000000000000"})
+    void scalesMaximumAmountByCurrency(String currency, long maxAmountMinor) throws InvalidPayoutException {
+        PayoutRequest.Builder request =
+                createRequest(currency, "021000021", "1").setIdempotencyKey("給与 März");
+        validate(request.setAmountMinor(maxAmountMinor));
+        assertThatThrownBy(() -> validate(request.setAmountMinor(maxAmountMinor + 1)))
+                .hasMessageContaining("max_amount_usd");
+    }
+
+    private static void validate(PayoutRequest.Builder request) throws InvalidPayoutException {
+        PayoutValidator.validate(request.build());
+        NewPayoutRules.validate(request.build(), Setting.MAX_AMOUNT_USD.getDefaultValue());
+    }
+
+    private static PayoutRequest.Builder createRequest(String currency, String routingNumber, String accountNumber) {
+        return PayoutRequest.newBuilder()
+                .setIdempotencyKey("k")
+                .setAccountId("w")
+                .setAmountMinor(100)
+                .setCurrency(currency)
+                .setDestination(Destination.newBuilder()
+                        .setRoutingNumber(routingNumber)
+                        .setAccountNumber(accountNumber)
+                        .setHolderName("Zoë"));
+    }
+}
