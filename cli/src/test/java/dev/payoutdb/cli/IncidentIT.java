@@ -44,11 +44,12 @@ class IncidentIT extends AbstractCommandTest {
 
     private void checkSessions() throws Exception {
         Session session = client.openSession();
-        List<String> keys = List.of("..", "a/b?c=d e+f%20", "=ключ\u202e", "#4");
+        List<String> keys = List.of("..", "a/b?c=d e+f%20", "=ключ", "#4");
         Tasks.runAll(
                 keys,
                 keys.size(),
-                key -> session.submitPayout(new PayoutRequest(key, "a.b/c", 100, "USD", DESTINATION)));
+                key -> session.submitPayout(
+                        new PayoutRequest(key, "a.b/c", 100, "USD", DESTINATION, "May\u202e", null, null)));
         Session reader = client.openSession(session.getToken()).withMaxStaleness(Duration.ofHours(1));
         keys.forEach(key ->
                 assertThat(reader.findPayout(key)).map(Payout::idempotencyKey).contains(key));
@@ -56,8 +57,8 @@ class IncidentIT extends AbstractCommandTest {
         assertThat(reader.listAccountPayouts("a.b/c").stream()).hasSize(keys.size());
         assertThatThrownBy(() -> session.submitPayout(new PayoutRequest("..", "a.b/c", 101, "USD", DESTINATION)))
                 .isInstanceOf(PayoutdbException.IdempotencyConflictException.class);
-        assertThat(runCommand(0, "payout", "--account", "a.b/c").output())
-                .contains("=ключ\\u202e")
+        assertThat(runCommand(0, "payout", "--account", "a.b/c", "--json").output())
+                .contains("=ключ", "May\\u202e")
                 .doesNotContain("\u202e");
         awaitShard(shard -> Long.valueOf(0).equals(shard.pendingCount())
                 && Long.valueOf(keys.size()).equals(shard.payoutCount()));
@@ -66,11 +67,11 @@ class IncidentIT extends AbstractCommandTest {
 
     private void resolveUncertainPayouts() throws Exception {
         callProvider("PUT", "/v1/settings", "{\"lost_request_probability\": 1.0}");
-        runCommand(0, "pay", writePayroll("7", 3));
+        runCommand(0, "pay", writePayroll("7x", 3));
         awaitShard(shard -> Long.valueOf(3).equals(shard.uncertainCount()));
         callProvider("PUT", "/v1/settings", "{\"lost_request_probability\": 0.0}");
-        assertThat(runCommand(0, "pay", writePayroll("7", 3)).errorOutput()).contains("or an operator: 3");
-        assertThat(runCommand(4, "uncertain", "list").output()).contains("7-2");
+        assertThat(runCommand(4, "pay", writePayroll("7x", 3)).errorOutput()).contains("or an operator: 3");
+        assertThat(runCommand(4, "uncertain", "list").output()).contains("7x-2");
         String export = directory.resolve("uncertain.csv").toString();
         runCommand(0, "uncertain", "export", "--output", export);
         for (int runIndex = 0; runIndex < 2; runIndex++) {
@@ -105,9 +106,9 @@ class IncidentIT extends AbstractCommandTest {
                 .contains("0 resolved, 3 failed");
         runCommand(0, "uncertain", "list");
         Path mixed = Files.writeString(directory.resolve("mixed.csv"), HEADER + """
-                again,w0,10.01,USD,011000015,000123,Worker,7-0
-                7-1,w1,10.01,USD,011000015,000123,Worker,
-                7-2,w2,99.00,USD,011000015,000123,Worker,
+                again,w0,10.01,USD,011000015,000123,Worker,7x-0
+                7x-1,w1,10.01,USD,011000015,000123,Worker,
+                7x-2,w2,99.00,USD,011000015,000123,Worker,
                 orphan,w9,10.01,USD,011000015,000123,Worker,absent
                 """);
         assertThat(runCommand(4, "pay", mixed.toString()).output())
@@ -155,7 +156,7 @@ class IncidentIT extends AbstractCommandTest {
                 Long.valueOf(0).equals(shard.pendingCount()) && Long.valueOf(0).equals(shard.unresolvedCount()));
         callProvider("PUT", "/v1/settings", "{\"max_page_size\": 1000}");
         assertThat(runCommand(0, "audit").output()).contains("Balanced: 2,518 payouts, 2,515 receipts");
-        assertThat(runCommand(0, "actions").output()).contains("sign_off", "reviewed", "7-0 as cancelled (case 1)");
+        assertThat(runCommand(0, "actions").output()).contains("sign_off", "reviewed", "7x-0 as cancelled (case 1)");
     }
 
     private void findPlantedDifferences() throws Exception {

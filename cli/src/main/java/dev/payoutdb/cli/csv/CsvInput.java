@@ -11,7 +11,9 @@ import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.core.text.CsvCells;
 import java.io.BufferedReader;
 import java.io.Closeable;
+import java.io.FilterReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -21,8 +23,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +41,12 @@ public final class CsvInput implements Closeable {
     private static final CharMatcher PADDING =
             CharMatcher.whitespace().or(CharMatcher.anyOf("\uFEFF\u200B")).precomputed();
 
+    private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
+
     private final Path path;
     private final Charset charset;
+    private final Map<String, String> columnsByHeader = new LinkedHashMap<>();
+    private final LastCharacterReader source;
     private final BufferedReader reader;
     private final Header header;
     private final Iterator<CsvRecord> records;
@@ -73,14 +82,30 @@ public final class CsvInput implements Closeable {
     }
 
     public CsvInput(Path path, Charset charset, List<String> requiredColumns) throws IOException {
+        this(path, charset, requiredColumns, Map.of());
+    }
+
+    /** {@code headersByColumn} gives the file's own header for some of the columns. */
+    public CsvInput(Path path, Charset charset, List<String> requiredColumns, Map<String, String> headersByColumn)
+            throws IOException {
         this.path = path;
         this.charset = charset;
         if (!Files.exists(path) || Files.isDirectory(path)) {
             throw createError("the file does not exist, or is a directory");
         }
-        reader = Files.newBufferedReader(path, charset);
+        headersByColumn.forEach((column, headerText) -> {
+            if (columnsByHeader.put(normalizeColumn(headerText), normalizeColumn(column)) != null) {
+                throw createError("--column names the header %s twice".formatted(headerText));
+            }
+        });
+        source = new LastCharacterReader(Files.newBufferedReader(path, charset));
+        reader = new BufferedReader(source);
         try {
-            header = findHeader(readStart(), requiredColumns);
+            header = findHeader(
+                    readStart(),
+                    Stream.concat(requiredColumns.stream(), columnsByHeader.values().stream())
+                            .distinct()
+                            .toList());
             records = createReaderBuilder(header.separator())
                     .allowUnclosedQuote(false)
                     .ofCsvRecord(reader)
@@ -99,6 +124,17 @@ public final class CsvInput implements Closeable {
                         .replaceAll("[^\\p{L}\\p{N}]+", "_"));
     }
 
+    /** A column that {@code --column} has replaced by another is kept under a name that nothing reads. */
+    private String resolveHeader(String headerText) {
+        String name = normalizeColumn(headerText);
+        return columnsByHeader.getOrDefault(name, columnsByHeader.containsValue(name) ? "original_" + name : name);
+    }
+
+    /** Valid once {@link #readRow} has returned null. */
+    public boolean endsWithLineBreak() {
+        return LINE_BREAKS.matches(source.lastCharacter);
+    }
+
     public List<String> getColumns() {
         return header.columns();
     }
@@ -113,6 +149,7 @@ public final class CsvInput implements Closeable {
             while (records.hasNext()) {
                 CsvRecord record = records.next();
                 rowNumber++;
+                checkEmbeddedRows(record);
                 if (record.getStartingLineNumber() > header.lineNumber()
                         && !record.getFields().stream().allMatch(PADDING::matchesAllOf)) {
                     return new Row(rowNumber, header.columns(), record.getFields());
@@ -133,6 +170,24 @@ public final class CsvInput implements Closeable {
             throw cause instanceof CharacterCodingException
                     ? createEncodingError()
                     : createError("row %d is not valid CSV: %s".formatted(rowNumber + 1, cause.getMessage()));
+        }
+    }
+
+    /** Two stray quotes make one valid cell of all the rows between them. Such a cell has at least one row's separators. */
+    private void checkEmbeddedRows(CsvRecord record) {
+        for (String cell : record.getFields()) {
+            if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+                    && CharMatcher.is(header.separator()).countIn(cell) + 1
+                            >= header.columns().stream()
+                                    .filter(column -> !column.isEmpty())
+                                    .count()) {
+                long firstLine = record.getStartingLineNumber();
+                throw createError(
+                        "a quote in line %d is closed only in line %d, so the rows between them would be read as one cell. Remove both quotes, or the cell's line breaks."
+                                .formatted(
+                                        firstLine,
+                                        firstLine + (cell + '"').lines().count() - 1));
+            }
         }
     }
 
@@ -174,9 +229,8 @@ public final class CsvInput implements Closeable {
                 index++) {
             char separator = SEPARATORS.charAt(index);
             for (CsvRecord record : readCandidates(start, separator)) {
-                List<String> columns = record.getFields().stream()
-                        .map(CsvInput::normalizeColumn)
-                        .toList();
+                List<String> columns =
+                        record.getFields().stream().map(this::resolveHeader).toList();
                 List<String> missingColumns = requiredColumns.stream()
                         .filter(column -> !columns.contains(column))
                         .toList();
@@ -189,7 +243,8 @@ public final class CsvInput implements Closeable {
             throw createError((closest.lineNumber() == 0
                             ? "no header row has the columns "
                             : "the header in line %d lacks the columns ".formatted(closest.lineNumber()))
-                    + String.join(", ", closest.missingColumns()));
+                    + String.join(", ", closest.missingColumns())
+                    + ". If the file has another header for one, give it with --column NAME=HEADER.");
         }
         for (String column : closest.columns()) {
             if (!column.isEmpty() && Collections.frequency(closest.columns(), column) > 1) {
@@ -226,5 +281,22 @@ public final class CsvInput implements Closeable {
     @Override
     public void close() throws IOException {
         reader.close();
+    }
+
+    private static final class LastCharacterReader extends FilterReader {
+        char lastCharacter;
+
+        LastCharacterReader(Reader source) {
+            super(source);
+        }
+
+        @Override
+        public int read(char[] buffer, int offset, int length) throws IOException {
+            int count = super.read(buffer, offset, length);
+            if (count > 0) {
+                lastCharacter = buffer[offset + count - 1];
+            }
+            return count;
+        }
     }
 }

@@ -4,8 +4,6 @@ import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
-import dev.payoutdb.cli.support.Sum;
-import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.ClientOptions;
@@ -14,14 +12,11 @@ import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,16 +28,18 @@ import picocli.CommandLine.Parameters;
         name = "pay",
         description = {
             "Validate a CSV file, and then submit its payouts. Running it again is safe.",
-            "Columns: idempotency_key (or --pay-run), account_id, amount in major units, currency, routing_number, account_number, holder_name, and optionally reference and replaces."
+            "Columns: idempotency_key (or --pay-run), account_id, amount in major units, currency, routing_number (unless the account is an IBAN), account_number, holder_name, and optionally reference and replaces."
         })
 public final class PayCommand extends ClientCommand {
+    private static final int PREVIEW_ROW_COUNT = 10;
+
     @Parameters(paramLabel = "FILE")
     private Path path;
 
     @Mixin
     private PayrollOptions options;
 
-    @Option(names = "--dry-run", description = "Validate and show the totals. It needs no cluster.")
+    @Option(names = "--dry-run", description = "Validate, and show the first rows and the totals. It needs no cluster.")
     private boolean isDryRun;
 
     @Option(names = "--report", paramLabel = "F", description = "Write every invalid or failed row to this CSV file.")
@@ -62,17 +59,6 @@ public final class PayCommand extends ClientCommand {
             description = "Requests in progress. Default: ${DEFAULT-VALUE}.")
     private int concurrency;
 
-    record ResultTotal(String result, String currency, long count, BigInteger amountMinor, String amount) {}
-
-    record Report(
-            boolean dryRun,
-            long rowCount,
-            Map<String, Long> counts,
-            List<ResultTotal> totals,
-            List<String> ignoredColumns,
-            long problemCount,
-            List<RowProblems.RowProblem> problems) {}
-
     @Override
     protected boolean isLongRunning() {
         return true;
@@ -85,6 +71,9 @@ public final class PayCommand extends ClientCommand {
         checkUsage(
                 options.payRun == null || (!options.payRun.isEmpty() && options.payRun.equals(options.payRun.strip())),
                 "--pay-run must not be empty, or start or end with a space");
+        checkUsage(
+                options.payRun == null || PayRunId.isDecodedReliably(options.payRun),
+                "--pay-run has characters that this locale cannot decode, so its keys would differ from those of other runs. Set LC_ALL=C.UTF-8, and give the ID in UTF-8.");
         checkUsage(options.splitColumn == null || options.payRun != null, "--split-column needs --pay-run");
         checkUsage(
                 reportPath == null
@@ -114,105 +103,57 @@ public final class PayCommand extends ClientCommand {
         if (!payroll.getIgnoredColumns().isEmpty()) {
             terminal.printNote("warning: These columns are ignored: " + String.join(", ", payroll.getIgnoredColumns()));
         }
+        try (PayoutdbClient client = clientOptions == null ? null : new PayoutdbClient(clientOptions)) {
+            payroll.getEarlierPayments().checkRows(client, problems);
+        }
         if (problems.getCount() > 0) {
-            printReport(payroll, Map.of(), problems, terminal);
+            createReport(payroll, problems).print(Map.of(), List.of());
             terminal.printNote("error: %s of %s rows are invalid. Nothing was sent."
                     .formatted(Text.formatCount(problems.getCount()), Text.formatCount(payroll.getRowCount())));
             return ExitCodes.INVALID_INPUT;
         }
         if (clientOptions == null) {
-            printReport(payroll, Map.of("valid", payroll.getTotals()), problems, terminal);
+            createReport(payroll, problems)
+                    .print(Map.of("valid", payroll.getTotals()), payroll.readRows(PREVIEW_ROW_COUNT));
             terminal.printNote("Dry run: nothing was sent.");
             return ExitCodes.OK;
         }
-        PayrollSender sender;
-        try (PayoutdbClient client = new PayoutdbClient(clientOptions);
+        return sendPayroll(payroll, problems, clientOptions, terminal);
+    }
+
+    private int sendPayroll(Payroll payroll, RowProblems problems, ClientOptions clientOptions, Terminal terminal)
+            throws IOException, InterruptedException {
+        RowResults results = new RowResults(problems);
+        Problem stopCause;
+        try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO));
                 Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
-            sender = new PayrollSender(client, problems);
-            sender.sendPayroll(payroll, batchSize, concurrency, progress);
+            // The job reads nothing, so its batches share no session, and a forced failover cannot invalidate a token.
+            stopCause = new PayrollSender(
+                            requests -> client.openSession().submitPayouts(requests),
+                            results,
+                            getRetryTimeout(),
+                            progress)
+                    .sendPayroll(payroll, batchSize, concurrency);
         }
-        Map<String, Map<String, Sum>> totals = new LinkedHashMap<>();
-        for (PayrollSender.RowResult result : PayrollSender.RowResult.values()) {
-            totals.put(result.toString(), sender.getTotals(result));
-        }
-        printReport(payroll, totals, problems, terminal);
-        printCount(
-                terminal, "note: Rows that a failover had lost, and that will now be paid", sender.getRecoveredCount());
-        printCount(
-                terminal,
-                "warning: Rows that are uncertain, and wait for a receipt or an operator",
-                sender.getUncertainCount());
-        printCount(
-                terminal,
-                "warning: Rows that are declined or cancelled, and need new keys to be paid",
-                sender.getUnpayableCount());
-        Problem stopCause = sender.getStopCause();
+        createReport(payroll, problems).print(results.getTotals(), List.of());
+        results.getRemarkCounts()
+                .forEach((remark, count) -> terminal.printNote("%s: %s: %s"
+                        .formatted(
+                                remark.needsAttention ? "warning" : "note",
+                                remark.description,
+                                Text.formatCount(count))));
         if (stopCause != null) {
-            terminal.printNote("error: Stopped before the end (%s: %s). Run the same command again."
+            terminal.printNote("error: Some rows are not committed (%s: %s). Run the same command again."
                     .formatted(stopCause.code(), stopCause.detail()));
             return ExitCodes.getExitCode(PayoutdbException.create(stopCause));
         }
-        return problems.getCount() > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
+        return problems.getCount() > 0
+                        || results.getRemarkCounts().keySet().stream().anyMatch(remark -> remark.needsAttention)
+                ? ExitCodes.ATTENTION
+                : ExitCodes.OK;
     }
 
-    private static void printCount(Terminal terminal, String label, long count) {
-        if (count > 0) {
-            terminal.printNote(label + ": " + Text.formatCount(count));
-        }
-    }
-
-    private void printReport(
-            Payroll payroll, Map<String, Map<String, Sum>> sumsByResult, RowProblems problems, Terminal terminal) {
-        Map<String, Long> counts = new LinkedHashMap<>();
-        List<ResultTotal> totals = new ArrayList<>();
-        sumsByResult.forEach((result, sums) -> {
-            counts.put(result, sums.values().stream().mapToLong(Sum::getCount).sum());
-            sums.forEach((currency, sum) -> totals.add(new ResultTotal(
-                    result,
-                    currency,
-                    sum.getCount(),
-                    sum.getAmountMinor(),
-                    Text.toMajorUnits(sum.getAmountMinor(), currency).toPlainString())));
-        });
-        if (json) {
-            terminal.printJson(new Report(
-                    isDryRun,
-                    payroll.getRowCount(),
-                    counts,
-                    totals,
-                    payroll.getIgnoredColumns(),
-                    problems.getCount(),
-                    problems.getFirstProblems()));
-            return;
-        }
-        for (RowProblems.RowProblem problem : problems.getFirstProblems()) {
-            terminal.printNote("row %d: %s%s"
-                    .formatted(
-                            problem.row(),
-                            problem.result().equals("invalid")
-                                    ? ""
-                                    : "%s, key %s: ".formatted(problem.result(), problem.idempotencyKey()),
-                            problem.cause()));
-        }
-        long omittedCount = problems.getCount() - problems.getFirstProblems().size();
-        if (omittedCount > 0) {
-            terminal.printNote(
-                    "%s more rows are not shown. --report F lists all.".formatted(Text.formatCount(omittedCount)));
-        }
-        if (!totals.isEmpty()) {
-            Table table = new Table("RESULT", ">ROWS", ">AMOUNT", "CURRENCY");
-            totals.forEach(total -> table.addRow(
-                    total.result(),
-                    Text.formatCount(total.count()),
-                    Text.formatAmount(total.amountMinor(), total.currency()),
-                    total.currency()));
-            terminal.printTable(table);
-            terminal.printLine(Text.formatCount(payroll.getRowCount()) + " rows: "
-                    + counts.entrySet().stream()
-                            .filter(count ->
-                                    count.getValue() > 0 || !count.getKey().matches("unknown|unsent"))
-                            .map(count -> Text.formatCount(count.getValue()) + " " + count.getKey())
-                            .collect(Collectors.joining(", ")));
-        }
+    private PayReport createReport(Payroll payroll, RowProblems problems) {
+        return new PayReport(payroll, problems, getTerminal(), isDryRun, json);
     }
 }

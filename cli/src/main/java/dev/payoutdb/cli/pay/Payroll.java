@@ -32,11 +32,12 @@ final class Payroll implements Closeable {
     private static final int CHUNK_CHARACTERS = 1 << 20;
 
     /** A row's request, or null and the {@code cause} of its refusal. */
-    private record ParsedRow(long number, @Nullable PayoutRequest request, String cause) {}
+    private record ParsedRow(long number, RowParser.@Nullable ParsedRequest parsed, String cause) {}
 
     private record KeyRow(String key, long rowNumber) {}
 
     private final SpillFile<PayrollRow> rows = new SpillFile<>(PayrollRow.CODEC);
+    private final EarlierPayments earlierPayments = new EarlierPayments();
     private final Map<String, Sum> totals = new TreeMap<>();
     private List<String> ignoredColumns = List.of();
     private long rowCount;
@@ -45,15 +46,17 @@ final class Payroll implements Closeable {
 
     /** Reads the file, and adds each invalid or repeated row to {@code problems}. */
     void readFile(Path path, PayrollOptions options, RowProblems problems, Progress progress) throws IOException {
-        try (CsvInput input = new CsvInput(path, options.charset, RowParser.REQUIRED_COLUMNS);
+        try (CsvInput input = new CsvInput(path, options.charset, RowParser.REQUIRED_COLUMNS, options.headersByColumn);
                 SpillPartitions<KeyRow> keys =
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
             RowParser parser = new RowParser(input, options);
             ignoredColumns = parser.getIgnoredColumns();
+            ControlTotals controlTotals = new ControlTotals(input, options);
             for (List<CsvInput.Row> chunk = readChunk(input); !chunk.isEmpty(); chunk = readChunk(input)) {
+                chunk.removeIf(controlTotals::addRow);
                 for (ParsedRow row :
                         chunk.parallelStream().map(row -> parseRow(parser, row)).toList()) {
-                    addRow(row, keys, problems);
+                    addRow(row, options, keys, problems);
                 }
                 rowCount += chunk.size();
                 progress.advance(chunk.size());
@@ -61,11 +64,14 @@ final class Payroll implements Closeable {
             if (rowCount == 0) {
                 throw input.createError("the file has a header, but no payouts");
             }
-            String cause = options.payRun == null
+            String cause = input.getColumns().contains("idempotency_key")
                     ? "repeats the idempotency_key of row "
                     : "needs a distinct value in a split column (see --split-column), because it repeats the account of row ";
             for (SpillFile<KeyRow> partition : keys.getPartitions()) {
                 findRepeatedKeys(partition, cause, problems);
+            }
+            if (problems.getCount() == 0) {
+                controlTotals.verifyFile(rowCount, totals);
             }
         }
     }
@@ -94,13 +100,16 @@ final class Payroll implements Closeable {
         }
     }
 
-    private void addRow(ParsedRow row, SpillPartitions<KeyRow> keys, RowProblems problems) {
-        PayoutRequest request = row.request();
-        if (request == null) {
+    private void addRow(ParsedRow row, PayrollOptions options, SpillPartitions<KeyRow> keys, RowProblems problems) {
+        RowParser.ParsedRequest parsed = row.parsed();
+        if (parsed == null) {
             problems.add(new RowProblems.RowProblem(row.number(), "", "invalid", row.cause()));
             return;
         }
-        rows.append(new PayrollRow(row.number(), request));
+        PayoutRequest request = parsed.request();
+        PayrollRow payrollRow = new PayrollRow(row.number(), request);
+        rows.append(payrollRow);
+        earlierPayments.addRow(payrollRow, options.payRun, parsed.creationRefusal());
         keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), row.number()));
         totals.computeIfAbsent(request.currency(), _ -> new Sum()).add(request.amountMinor());
     }
@@ -120,6 +129,10 @@ final class Payroll implements Closeable {
         return rows.readNext(maxCount);
     }
 
+    EarlierPayments getEarlierPayments() {
+        return earlierPayments;
+    }
+
     long getRowCount() {
         return rowCount;
     }
@@ -134,7 +147,9 @@ final class Payroll implements Closeable {
 
     @Override
     public void close() throws IOException {
-        rows.close();
+        try (earlierPayments) {
+            rows.close();
+        }
     }
 
     private static final class KeyRowCodec implements SpillFile.Codec<KeyRow> {

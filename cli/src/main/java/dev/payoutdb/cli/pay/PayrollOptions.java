@@ -2,6 +2,10 @@ package dev.payoutdb.cli.pay;
 
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -11,7 +15,7 @@ final class PayrollOptions {
             names = "--pay-run",
             paramLabel = "ID",
             description =
-                    "For a file without keys: derive each from this ID and the account. Use the same ID to run the file again.")
+                    "The pay run of the rows. A file without keys gets them from this ID and the account. Use the same ID to run the file again.")
     @Nullable
     String payRun;
 
@@ -36,4 +40,30 @@ final class PayrollOptions {
             names = "--trust-long-numbers",
             description = "Accept bank numbers that have only zeros after their 15th digit.")
     boolean trustsLongNumbers;
+
+    @Option(
+            names = "--column",
+            paramLabel = "NAME=HEADER",
+            description = "Read the column NAME from the one with this header, as in amount='Net Pay'. Repeatable.")
+    Map<String, String> headersByColumn = new LinkedHashMap<>();
+
+    @Option(
+            names = "--ignore-column",
+            paramLabel = "HEADER",
+            description = "Pay every row whatever this column says, such as a date or a status. Repeatable.")
+    List<String> ignoredHeaders = new ArrayList<>();
+
+    @Option(
+            names = "--expect-count",
+            paramLabel = "N",
+            description = "Send nothing unless the file has this many payouts.")
+    @Nullable
+    Long expectedCount;
+
+    @Option(
+            names = "--expect-total",
+            paramLabel = "[CUR=]AMOUNT",
+            description =
+                    "Send nothing unless the payouts add up to this amount in major units. Repeat it for each currency.")
+    List<String> expectedTotals = new ArrayList<>();
 }

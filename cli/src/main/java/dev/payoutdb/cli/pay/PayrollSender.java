@@ -1,145 +1,160 @@
 package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.support.Progress;
-import dev.payoutdb.cli.support.Sum;
+import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.Tasks;
-import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Outcome;
-import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
-import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Problem;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Submits a payroll in concurrent batches. It keeps no checkpoint, because the keys make a second run safe. */
+/**
+ * Submits a payroll in concurrent batches. It attempts every row once, and then makes further passes over the rows that failed
+ * transiently, so that an unavailable shard holds back no other shard's rows. It keeps no checkpoint, because the keys make a second
+ * run safe.
+ */
 final class PayrollSender {
-    enum RowResult {
-        NEW,
-        REPLAYED,
-        CONFLICTING,
-        REJECTED,
-        /** The cluster did not answer, and the row may be committed. */
-        UNKNOWN,
-        /** The cluster did not answer, and this run did not commit the row. */
-        UNSENT;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-        @Override
-        public String toString() {
-            return name().toLowerCase(Locale.ROOT);
-        }
+    /** After this many consecutive refusals, the first pass concludes that no shard accepts writes. */
+    private static final int MAX_CONSECUTIVE_REFUSALS = 10_000;
+
+    /** {@code mayBeCommitted} says that an earlier attempt had an unknown outcome. */
+    private record OpenRow(PayrollRow row, boolean mayBeCommitted) {}
+
+    private interface BatchSource {
+        List<OpenRow> readBatch() throws IOException;
     }
 
-    private final PayoutdbClient client;
-    private final RowProblems problems;
-    private final Map<RowResult, Map<String, Sum>> totals = new EnumMap<>(RowResult.class);
-    /** The error after which further batches would fail too. */
+    private final Function<List<PayoutRequest>, List<Result>> attempt;
+    private final RowResults results;
+    private final Duration retryTimeout;
+    private final Progress progress;
+
+    private long lastProgressAtNanos = System.nanoTime();
+    private long consecutiveFailureCount;
+    private long deferredCount;
+    private @Nullable Problem lastTransientError;
+
+    /** The error that ended the job. */
     private volatile @Nullable Problem stopCause;
 
-    private long unpayableCount;
-    private long uncertainCount;
-    private long recoveredCount;
-
-    PayrollSender(PayoutdbClient client, RowProblems problems) {
-        this.client = client;
-        this.problems = problems;
+    /** {@code attempt} makes no retries. The job ends when no row has got a final result for {@code retryTimeout}. */
+    PayrollSender(
+            Function<List<PayoutRequest>, List<Result>> attempt,
+            RowResults results,
+            Duration retryTimeout,
+            Progress progress) {
+        this.attempt = attempt;
+        this.results = results;
+        this.retryTimeout = retryTimeout;
+        this.progress = progress;
     }
 
-    void sendPayroll(Payroll payroll, int batchSize, int concurrency, Progress progress)
-            throws IOException, InterruptedException {
+    /** Returns the error that left rows unsent or unknown, or null if there is none. */
+    @Nullable
+    Problem sendPayroll(Payroll payroll, int batchSize, int concurrency) throws IOException, InterruptedException {
+        SpillFile<OpenRow> deferredRows = sendPass(
+                () -> payroll.readRows(batchSize).stream()
+                        .map(row -> new OpenRow(row, false))
+                        .toList(),
+                concurrency);
+        while (beginNextPass()) {
+            try (SpillFile<OpenRow> rows = deferredRows) {
+                deferredRows = sendPass(() -> rows.readNext(batchSize), concurrency);
+            }
+        }
+        deferredRows.close();
+        return stopCause;
+    }
+
+    private synchronized boolean beginNextPass() {
+        boolean hasOpenRows = deferredCount > 0;
+        deferredCount = 0;
+        if (hasOpenRows && stopCause == null && isTimedOut()) {
+            stopCause = lastTransientError;
+        }
+        return hasOpenRows;
+    }
+
+    /** Returns the rows that need another pass. */
+    private SpillFile<OpenRow> sendPass(BatchSource source, int concurrency) throws IOException, InterruptedException {
+        SpillFile<OpenRow> deferredRows = new SpillFile<>(new OpenRowCodec());
         Tasks.runAll(IntStream.range(0, concurrency).boxed().toList(), concurrency, workerIndex -> {
-            for (List<PayrollRow> batch = payroll.readRows(batchSize);
-                    !batch.isEmpty();
-                    batch = payroll.readRows(batchSize)) {
+            for (List<OpenRow> batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
                 Problem cause = stopCause;
-                // The job reads nothing, so its batches share no session, and a forced failover cannot invalidate a
-                // token.
-                recordResults(
-                        batch,
-                        cause == null
-                                ? client.openSession()
-                                        .submitPayouts(batch.stream()
-                                                .map(PayrollRow::request)
-                                                .toList())
-                                : Collections.nCopies(
-                                        batch.size(), new Result(null, cause.withOutcome(Outcome.NOT_COMMITTED))));
-                progress.advance(batch.size());
+                List<Result> batchResults = cause == null
+                        ? attempt.apply(
+                                batch.stream().map(open -> open.row().request()).toList())
+                        : Collections.nCopies(batch.size(), new Result(null, cause.withOutcome(Outcome.NOT_COMMITTED)));
+                if (recordResults(batch, batchResults, deferredRows) == 0) {
+                    Thread.sleep(RETRY_DELAY);
+                }
             }
             return workerIndex;
         });
+        return deferredRows;
     }
 
-    private synchronized void recordResults(List<PayrollRow> batch, List<Result> results) {
+    /** Returns the number of rows whose result is final. */
+    private synchronized int recordResults(
+            List<OpenRow> batch, List<Result> batchResults, SpillFile<OpenRow> deferredRows) {
+        int finalCount = 0;
         for (int index = 0; index < batch.size(); index++) {
-            PayoutRequest request = batch.get(index).request();
-            Problem error = results.get(index).error();
-            RowResult result;
-            if (error == null) {
-                Payout payout = results.get(index).getOrThrow();
-                result = payout.replayed() ? RowResult.REPLAYED : RowResult.NEW;
-                if (payout.state() == PayoutState.DECLINED || payout.state() == PayoutState.CANCELLED) {
-                    unpayableCount++;
-                } else if (payout.state() == PayoutState.UNCERTAIN) {
-                    uncertainCount++;
-                } else if (payout.state() == PayoutState.PENDING && payout.gap() != null) {
-                    recoveredCount++;
-                }
-            } else {
-                result = classifyError(error);
-                problems.add(new RowProblems.RowProblem(
-                        batch.get(index).rowNumber(), request.idempotencyKey(), result.toString(), error.detail()));
-                if (stopCause == null && isFatal(error)) {
-                    stopCause = error;
-                }
+            OpenRow open = batch.get(index);
+            Result result = batchResults.get(index);
+            Problem error = result.error();
+            if (error != null && open.mayBeCommitted() && !error.code().equals("idempotency_conflict")) {
+                error = error.withOutcome(Outcome.UNKNOWN);
             }
-            totals.computeIfAbsent(result, _ -> new TreeMap<>())
-                    .computeIfAbsent(request.currency(), _ -> new Sum())
-                    .add(request.amountMinor());
+            if (error != null && stopCause == null && endsJob(error)) {
+                stopCause = error;
+            }
+            if (error != null && stopCause == null && error.isTransient()) {
+                deferredRows.append(new OpenRow(open.row(), error.outcome() == Outcome.UNKNOWN));
+                deferredCount++;
+                consecutiveFailureCount++;
+                lastTransientError = error;
+            } else {
+                results.add(open.row(), new Result(result.payout(), error));
+                finalCount++;
+                consecutiveFailureCount = 0;
+                lastProgressAtNanos = System.nanoTime();
+            }
         }
+        progress.advance(finalCount);
+        return finalCount;
     }
 
-    private static boolean isFatal(Problem error) {
-        return error.isTransient() || error.status() == 401 || error.status() == 403;
+    private boolean endsJob(Problem error) {
+        return RowResults.isAuthorizationError(error)
+                || (error.isTransient() && consecutiveFailureCount >= MAX_CONSECUTIVE_REFUSALS && isTimedOut());
     }
 
-    private static RowResult classifyError(Problem error) {
-        if (error.outcome() == Outcome.UNKNOWN) {
-            return RowResult.UNKNOWN;
+    private boolean isTimedOut() {
+        return System.nanoTime() - lastProgressAtNanos >= retryTimeout.toNanos();
+    }
+
+    private static final class OpenRowCodec implements SpillFile.Codec<OpenRow> {
+        @Override
+        public void write(DataOutput output, OpenRow open) throws IOException {
+
+            PayrollRow.CODEC.write(output, open.row());
+            output.writeBoolean(open.mayBeCommitted());
         }
-        if (error.code().equals("idempotency_conflict")) {
-            return RowResult.CONFLICTING;
+
+        @Override
+        public OpenRow read(DataInput input) throws IOException {
+            return new OpenRow(PayrollRow.CODEC.read(input), input.readBoolean());
         }
-        return isFatal(error) ? RowResult.UNSENT : RowResult.REJECTED;
-    }
-
-    synchronized Map<String, Sum> getTotals(RowResult result) {
-        return totals.getOrDefault(result, Map.of());
-    }
-
-    /** Returns the count of replayed rows whose payout is declined or cancelled. */
-    synchronized long getUnpayableCount() {
-        return unpayableCount;
-    }
-
-    synchronized long getUncertainCount() {
-        return uncertainCount;
-    }
-
-    /** Returns the count of rows whose payout is in a gap ledger, and still to be paid. */
-    synchronized long getRecoveredCount() {
-        return recoveredCount;
-    }
-
-    @Nullable
-    Problem getStopCause() {
-        return stopCause;
     }
 }

@@ -9,34 +9,56 @@ import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.text.CsvCells;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a row into a request, and applies the server's own validation to it. */
 final class RowParser {
     static final List<String> REQUIRED_COLUMNS =
-            List.of("account_id", "amount", "currency", "routing_number", "account_number", "holder_name");
+            List.of("account_id", "amount", "currency", "account_number", "holder_name");
 
     private static final String KEY_COLUMN = "idempotency_key";
-    private static final List<String> OPTIONAL_COLUMNS = List.of(KEY_COLUMN, "reference", "replaces");
+    private static final List<String> OPTIONAL_COLUMNS = List.of(KEY_COLUMN, "routing_number", "reference", "replaces");
+
+    /** With a {@code creationRefusal}, the request is valid only as the replay of a stored payout. */
+    record ParsedRequest(PayoutRequest request, @Nullable String creationRefusal) {}
 
     private final PayrollOptions options;
     private final AmountParser amountParser;
     private final String splitColumn;
     private final List<String> ignoredColumns;
+    private final List<InstructionColumn> instructionColumns;
+    private final boolean derivesKeys;
+    private final @Nullable String payRunRefusal;
 
     RowParser(CsvInput input, PayrollOptions options) {
         this.options = options;
         amountParser = new AmountParser(options.decimalSeparator, input.getSeparator() == ',');
         splitColumn = CsvInput.normalizeColumn(requireNonNullElse(options.splitColumn, "split"));
         List<String> columns = input.getColumns();
-        if (columns.contains(KEY_COLUMN) == (options.payRun != null)) {
+        derivesKeys = !columns.contains(KEY_COLUMN);
+        if (derivesKeys && options.payRun == null) {
             throw input.createError(
-                    options.payRun == null
-                            ? "the header lacks the column idempotency_key. Add it, or derive the keys with --pay-run ID."
-                            : "the file has the column idempotency_key, so --pay-run would pay its rows under other keys. Omit --pay-run.");
+                    "the header lacks the column idempotency_key. Add it, or derive the keys with --pay-run ID.");
+        }
+        if (!derivesKeys && options.splitColumn != null) {
+            throw input.createError(
+                    "the file has the column idempotency_key, so --split-column has no effect. Omit it.");
+        }
+        payRunRefusal = options.payRun == null ? null : PayRunId.findCreationRefusal(options.payRun);
+        for (String column : options.headersByColumn.keySet()) {
+            if (!isUsed(CsvInput.normalizeColumn(column))) {
+                throw input.createError(
+                        "--column names %s, which is not a column that pay reads. The form is NAME=HEADER, as in amount='Net Pay'."
+                                .formatted(column));
+            }
         }
         if (options.splitColumn != null && (splitColumn.isEmpty() || !columns.contains(splitColumn))) {
             throw input.createError("the header lacks the column of --split-column=" + options.splitColumn);
@@ -45,23 +67,38 @@ final class RowParser {
             throw input.createError(
                     "--split-column must not be amount, or a corrected amount would be paid in addition");
         }
+        List<String> waivedColumns =
+                options.ignoredHeaders.stream().map(CsvInput::normalizeColumn).toList();
+        waivedColumns.stream().filter(this::isUsed).findFirst().ifPresent(column -> {
+            throw input.createError("--ignore-column names %s, which is part of each payout".formatted(column));
+        });
         ignoredColumns = columns.stream()
-                .filter(column -> !column.isEmpty()
-                        && !REQUIRED_COLUMNS.contains(column)
-                        && !OPTIONAL_COLUMNS.contains(column)
-                        && !(options.payRun != null && column.equals(splitColumn)))
+                .filter(column -> !column.isEmpty() && !isUsed(column) && !waivedColumns.contains(column))
                 .toList();
+        LocalDate today = LocalDate.now(ZoneId.systemDefault());
+        instructionColumns = ignoredColumns.stream()
+                .map(column -> new InstructionColumn(column, today))
+                .toList();
+    }
+
+    private boolean isUsed(String column) {
+        return REQUIRED_COLUMNS.contains(column)
+                || OPTIONAL_COLUMNS.contains(column)
+                || (derivesKeys && column.equals(splitColumn));
     }
 
     List<String> getIgnoredColumns() {
         return ignoredColumns;
     }
 
-    PayoutRequest parseRow(CsvInput.Row row) throws InvalidRowException {
+    ParsedRequest parseRow(CsvInput.Row row) throws InvalidRowException {
         row.checkCellCount();
+        for (InstructionColumn column : instructionColumns) {
+            column.checkRow(row);
+        }
         String accountId = IdentifierCells.parseIdentifier("account_id", row.getCell("account_id"));
         if (accountId.isEmpty()) {
-            throw new InvalidRowException("account_id is empty. Delete the row if it is a total or a note.");
+            throw new InvalidRowException("account_id is empty. Delete the row if it is a subtotal or a note.");
         }
         Currency currency = parseCurrency(row.getCell("currency"));
         long amountMinor = amountParser.parseMinorUnits(row.getCell("amount"), currency);
@@ -74,9 +111,9 @@ final class RowParser {
         if (currency.getCurrencyCode().equals("USD")) {
             IdentifierCells.checkLeadingZeros(destination.routingNumber());
         }
-        String key = options.payRun == null
+        String key = !derivesKeys
                 ? IdentifierCells.parseIdentifier(KEY_COLUMN, row.getCell(KEY_COLUMN))
-                : deriveKey(options.payRun, accountId, row.getCell(splitColumn));
+                : deriveKey(requireNonNull(options.payRun), accountId, row.getCell(splitColumn));
         // Line breaks within a cell change with the system that saves the file, and must not make a second run
         // conflict.
         String reference = row.getCell("reference").replace("\r\n", "\n").replace('\r', '\n');
@@ -89,8 +126,7 @@ final class RowParser {
                 Strings.emptyToNull(reference),
                 null,
                 Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))));
-        validateRequest(request);
-        return request;
+        return new ParsedRequest(request, findCreationRefusal(validateRequest(request)));
     }
 
     /** Returns {@code RUN:ACCOUNT} or {@code RUN:ACCOUNT:SPLIT}. Keys are permanent, so this format must never change. */
@@ -105,7 +141,7 @@ final class RowParser {
         return part.replace("%", "%25").replace(":", "%3A");
     }
 
-    private static Currency parseCurrency(String cell) throws InvalidRowException {
+    static Currency parseCurrency(String cell) throws InvalidRowException {
         Currency currency;
         try {
             currency = Currency.getInstance(cell.toUpperCase(Locale.ROOT));
@@ -118,7 +154,8 @@ final class RowParser {
         return currency;
     }
 
-    private static void validateRequest(PayoutRequest request) throws InvalidRowException {
+    private static dev.payoutdb.core.proto.PayoutRequest validateRequest(PayoutRequest request)
+            throws InvalidRowException {
         dev.payoutdb.core.proto.PayoutRequest.Builder message = dev.payoutdb.core.proto.PayoutRequest.newBuilder()
                 .setIdempotencyKey(request.idempotencyKey())
                 .setAccountId(request.accountId())
@@ -131,9 +168,30 @@ final class RowParser {
                 .setAccountNumber(request.destination().accountNumber())
                 .setHolderName(request.destination().holderName());
         try {
-            PayoutValidator.validate(message.build());
+            dev.payoutdb.core.proto.PayoutRequest built = message.build();
+            PayoutValidator.validate(built);
+            return built;
         } catch (InvalidPayoutException error) {
-            throw new InvalidRowException(requireNonNull(error.getMessage()).replace("destination.", ""));
+            throw new InvalidRowException(describeError(error));
         }
+    }
+
+    private @Nullable String findCreationRefusal(dev.payoutdb.core.proto.PayoutRequest request) {
+        if (payRunRefusal != null) {
+            return payRunRefusal;
+        }
+        try {
+            // Only the cluster knows its max_amount_usd.
+            NewPayoutRules.validate(request, Long.MAX_VALUE);
+        } catch (InvalidPayoutException error) {
+            return describeError(error);
+        }
+        return options.payRun == null && CsvCells.mayBeRewritten(request.getIdempotencyKey())
+                ? "idempotency_key looks like a number or a date, which a spreadsheet would rewrite into a key that pays again. Pass --pay-run ID, which records the file's keys."
+                : null;
+    }
+
+    private static String describeError(InvalidPayoutException error) {
+        return requireNonNull(error.getMessage()).replace("destination.", "");
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class RowProblems {
     private static final int MAX_KEPT_COUNT = 20;
 
-    /** {@code result} is {@code invalid}, or the name of a {@link PayrollSender.RowResult}. */
+    /** {@code result} is {@code invalid}, or a result of {@link RowResults}. */
     record RowProblem(long row, String idempotencyKey, String result, String cause) {}
 
     private final @Nullable OutputStream report;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.cli.CommandRun;
+import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Terminal;
@@ -152,10 +153,6 @@ class PayrollFileTest {
     void refusesFileWithCause() throws IOException {
         assertThat(runDryRun(HEADER + "\nw1,5,USD,1,1,A\n").expectExit(5).errorOutput())
                 .contains("--pay-run");
-        assertThat(runDryRun(HEADER + ",idempotency_key\nw1,5,USD,1,1,A,k\n", "--pay-run", "jan")
-                        .expectExit(5)
-                        .errorOutput())
-                .contains("Omit --pay-run");
         assertThat(runDryRun("w0,5,USD,1,1,A\n" + HEADER + "\nw1,5,USD,1,1,A\n", "--pay-run", "jan")
                         .expectExit(5)
                         .errorOutput())
@@ -175,6 +172,123 @@ class PayrollFileTest {
         Path missingDirectory = directory.resolve("missing");
         CommandRun run = runDryRun(HEADER, "--report", missingDirectory + "/report.csv");
         assertThat(run.expectExit(1).errorOutput()).contains(missingDirectory + " is not a writable directory");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Transaction Type|Credit|Debit",
+                "Type|Bonus|Reversal",
+                "Dr/Cr|CR|DR",
+                "Transaction Code|22|27",
+                "On Hold|no|yes",
+                "Approved|Y|''",
+                "Status|Approved|Pending approval",
+                "Execution Date|2020-01-31T09:00|2999-01-01",
+                "Pay Date|1/31/20|31.01.2999",
+                "Value Date|31-Jan-20|soon",
+                "Notes|Good work|Left in May - do not pay"
+            })
+    void refusesColumnThatSaysNotToPay(String header, String harmlessCell, String stoppingCell) throws IOException {
+        String text = "%s,Department,%s\nw1,5,USD,011000015,123,A,Debit,%s\nw2,5,USD,011000015,124,B,Sales,%s\n"
+                .formatted(HEADER, header, harmlessCell, stoppingCell);
+        assertThat(runDryRun(text, "--pay-run", "jan").expectExit(5).errorOutput())
+                .contains("row 3: the column " + CsvInput.normalizeColumn(header))
+                .doesNotContain("row 2");
+        runDryRun(text, "--pay-run", "jan", "--ignore-column", header).expectExit(0);
+    }
+
+    @Test
+    void refusesRowsBetweenStrayQuotes() throws IOException {
+        String firstLines = HEADER + ",note\nw1,5,USD,011000015,123,A,\"Award\n";
+        assertThat(runDryRun(firstLines + "w2,5,USD,011000015,124,B,Monitor 27\"\n", "--pay-run", "jan")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("line 2", "line 3");
+        runDryRun(firstLines + "for May, June\"\n", "--pay-run", "jan").expectExit(0);
+    }
+
+    @Test
+    void checksControlTotals() throws IOException {
+        String text = HEADER + "\nw1,5.25,USD,011000015,123,A\nw2,1000,USD,011000015,124,B\n";
+        assertThat(runDryRun(
+                                text + "Total,1005.25,,,,\n",
+                                "--pay-run",
+                                "jan",
+                                "--expect-count",
+                                "2",
+                                "--expect-total",
+                                "USD=1,005.25")
+                        .expectExit(0)
+                        .output())
+                .contains("2 rows", "jan:w2");
+        assertThat(runDryRun(text + ",1105.25,USD,,,Total\n", "--pay-run", "jan")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("row 4 is 1,105.25", "1,005.25");
+        runDryRun(text, "--pay-run", "jan", "--expect-count", "3").expectExit(5);
+        runDryRun(text, "--pay-run", "jan", "--expect-total", "1005.26").expectExit(5);
+        assertThat(runDryRun(text + "w3,5,JPY,0005001,125,C\n", "--pay-run", "jan", "--expect-total", "1005.25 USD")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("JPY");
+    }
+
+    @Test
+    void refusesFileThatEndsInsideAmount() throws IOException {
+        String text =
+                "account_id,currency,routing_number,account_number,holder_name,amount\nw1,USD,011000015,123,A,990.10\nw2,USD,011000015,124,B,27";
+        assertThat(runDryRun(text, "--pay-run", "jan").expectExit(5).errorOutput())
+                .contains("truncated");
+        runDryRun(text + "\n", "--pay-run", "jan").expectExit(0);
+        runDryRun(text + "00.00", "--pay-run", "jan").expectExit(0);
+    }
+
+    @Test
+    void readsMappedColumnsAndIbanWithoutRoutingNumber() throws IOException {
+        String text = "Employee,Amount,Net Pay,currency,IBAN,holder_name\nw1,99,71.50,EUR,DE89370400440532013000,A\n";
+        assertThat(runDryRun(
+                                text,
+                                "--pay-run",
+                                "jan",
+                                "--column",
+                                "account_id=Employee",
+                                "--column",
+                                "amount=Net Pay",
+                                "--column",
+                                "account_number=IBAN")
+                        .expectExit(0)
+                        .output())
+                .contains("71.50", "****3000")
+                .doesNotContain("99", "DE89");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "00417,5",
+        "2027-01-15,5",
+        "1.10,5",
+        "MAR1,5",
+        "1234567890123456789,5",
+        "417,0",
+        "2027-01-15-00417,0",
+        "jan-2027-w1,0",
+        "marketing-7,0"
+    })
+    void requiresPayRunForKeyThatSpreadsheetRewrites(String key, int expectedExitCode) throws IOException {
+        String text = HEADER + ",idempotency_key\nw1,5,USD,011000015,123,A," + key + "\n";
+        runDryRun(text).expectExit(expectedExitCode);
+        runDryRun(text, "--pay-run", "jan").expectExit(0);
+    }
+
+    @Test
+    void refusesPayRunIdThatLooksLikeAnother() {
+        assertThat(Stream.of("Ma\u0308rz", "jan\u20132027", "j\u0430n", "\uff12027", "jan\u00a02027", "jan\u200b"))
+                .allMatch(id -> PayRunId.findCreationRefusal(id) != null);
+        assertThat(Stream.of("März-2027", "給与-2027-06", "Зарплата Q1"))
+                .allMatch(id -> PayRunId.findCreationRefusal(id) == null);
+        assertThat(PayRunId.isDecodedReliably("M\ufffd\ufffdrz")).isFalse();
     }
 
     private CommandRun runDryRun(String text, String... options) throws IOException {

@@ -1,0 +1,112 @@
+package dev.payoutdb.cli.pay;
+
+import dev.payoutdb.cli.support.Sum;
+import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.Outcome;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.Problem;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and sums the final results of a payroll's rows. It is thread-safe. */
+final class RowResults {
+    private enum RowResult {
+        NEW,
+        REPLAYED,
+        CONFLICTING,
+        REJECTED,
+        /** The cluster did not answer, and the row may be committed. */
+        UNKNOWN,
+        /** The cluster did not answer, and this run did not commit the row. */
+        UNSENT;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** What is unusual about a committed row's payout. */
+    enum Remark {
+        RECOVERED(false, "Rows that a failover had lost, and that will now be paid"),
+        REPLACED(false, "Rows that already have a replacement, and must not be paid under new keys"),
+        UNCERTAIN(true, "Rows that are uncertain, and wait for a receipt or an operator"),
+        UNPAID(true, "Rows that are declined or cancelled, and have no replacement");
+
+        final boolean needsAttention;
+        final String description;
+
+        Remark(boolean needsAttention, String description) {
+            this.needsAttention = needsAttention;
+            this.description = description;
+        }
+    }
+
+    private final RowProblems problems;
+    private final Map<RowResult, Map<String, Sum>> totals = new EnumMap<>(RowResult.class);
+    private final Map<Remark, Long> remarkCounts = new EnumMap<>(Remark.class);
+
+    RowResults(RowProblems problems) {
+        this.problems = problems;
+    }
+
+    synchronized void add(PayrollRow row, Result result) {
+        Problem error = result.error();
+        RowResult rowResult;
+        if (error == null) {
+            Payout payout = result.getOrThrow();
+            rowResult = payout.replayed() ? RowResult.REPLAYED : RowResult.NEW;
+            Remark remark = findRemark(payout);
+            if (remark != null) {
+                remarkCounts.merge(remark, 1L, Long::sum);
+            }
+        } else {
+            rowResult = classifyError(error);
+            problems.add(new RowProblems.RowProblem(
+                    row.rowNumber(), row.request().idempotencyKey(), rowResult.toString(), error.detail()));
+        }
+        totals.computeIfAbsent(rowResult, _ -> new TreeMap<>())
+                .computeIfAbsent(row.request().currency(), _ -> new Sum())
+                .add(row.request().amountMinor());
+    }
+
+    private static @Nullable Remark findRemark(Payout payout) {
+        return switch (payout.state()) {
+            case DECLINED, CANCELLED -> payout.replacedBy() == null ? Remark.UNPAID : Remark.REPLACED;
+            case UNCERTAIN -> Remark.UNCERTAIN;
+            case PENDING -> payout.gap() == null ? null : Remark.RECOVERED;
+            case PAID -> null;
+        };
+    }
+
+    private static RowResult classifyError(Problem error) {
+        if (error.outcome() == Outcome.UNKNOWN) {
+            return RowResult.UNKNOWN;
+        }
+        if (error.code().equals("idempotency_conflict")) {
+            return RowResult.CONFLICTING;
+        }
+        return error.isTransient() || isAuthorizationError(error) ? RowResult.UNSENT : RowResult.REJECTED;
+    }
+
+    static boolean isAuthorizationError(Problem error) {
+        return error.code().equals("unauthenticated") || error.code().equals("forbidden");
+    }
+
+    /** Returns the sums by the result's name, and then by currency. */
+    synchronized Map<String, Map<String, Sum>> getTotals() {
+        Map<String, Map<String, Sum>> totalsByName = new LinkedHashMap<>();
+        for (RowResult result : RowResult.values()) {
+            totalsByName.put(result.toString(), totals.getOrDefault(result, Map.of()));
+        }
+        return totalsByName;
+    }
+
+    synchronized Map<Remark, Long> getRemarkCounts() {
+        return remarkCounts;
+    }
+}
