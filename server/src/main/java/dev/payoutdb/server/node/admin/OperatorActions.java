@@ -74,6 +74,10 @@ public final class OperatorActions {
                         ledger -> ledger.isForced()
                                 ? ""
                                 : "Only the ledger of a forced failover needs a fence confirmation.");
+            case ACCEPT_RECEIPTS_THROUGH_SEQUENCE, DECLARE_OTHER_SYSTEMS -> {
+                appendAction(action);
+                yield AdminResult::newBuilder;
+            }
             case ACTION_NOT_SET ->
                 () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
         };

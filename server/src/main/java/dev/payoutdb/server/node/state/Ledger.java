@@ -1,9 +1,10 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredLedger;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +41,25 @@ public final class Ledger {
         return row.getLastBodyPosition();
     }
 
+    /** Returns whether the ledger has an unknown range, after a forced failover or a restore. */
     public boolean isForced() {
-        return getStart().getCause() == PromotionCause.FORCED_FAILOVER;
+        return EpochStarts.hasUnknownRange(getStart());
+    }
+
+    /** Returns whether the epoch start has an assumption that the provider's log has not confirmed, or has disproved. */
+    public boolean hasOpenAssumption() {
+        return getStart().getAssumption() != SealAssumption.NO_ASSUMPTION
+                && !areReceiptsRead()
+                && getSupersedingEpoch() == 0;
+    }
+
+    public boolean isAssumptionDisproved() {
+        return !row.getRestoreReason().isEmpty();
+    }
+
+    /** Returns the later forced ledger that took over the check of the assumption, or 0. */
+    public long getSupersedingEpoch() {
+        return row.getSupersedingEpoch();
     }
 
     public boolean isEmpty() {
@@ -118,6 +136,12 @@ public final class Ledger {
         if (row.getNeedsKeys()) {
             blockers.add(
                     "An invalid receipt does not tell which payout it is for or replaces. Ask the bank, and settle the contradictions with those keys in withhold_keys.");
+        }
+        if (hasOpenAssumption()) {
+            blockers.add(
+                    isAssumptionDisproved()
+                            ? "The shard's data is older than the provider's receipt log. A restore epoch is about to start."
+                            : "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.");
         }
         if (isForced() && !isFenceConfirmed()) {
             blockers.add(

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredLedger;
@@ -72,11 +73,37 @@ public final class LedgerBook {
 
     boolean areAllClaimsRebuilt() {
         for (Ledger ledger : openLedgers) {
-            if (ledger.isForced() && !ledger.areClaimsRebuilt()) {
+            if (ledger.isForced()
+                    ? !ledger.areClaimsRebuilt()
+                    : ledger.hasOpenAssumption() && ledger.isAssumptionDisproved()) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns whether the state has every payout and send, so that one that looks absent or unsent really is. */
+    public boolean isHistoryComplete() {
+        return openLedgers.isEmpty()
+                || (areAllClaimsRebuilt() && openLedgers.stream().noneMatch(LedgerBook::mayFollowRestore));
+    }
+
+    private static boolean mayFollowRestore(Ledger ledger) {
+        return ledger.hasOpenAssumption() && EpochStarts.assumesCurrentWitnesses(ledger.getStart());
+    }
+
+    /** Returns the ledger whose assumption is disproved, until a restore epoch follows it. */
+    public Optional<Ledger> findDisproved() {
+        return openLedgers.stream()
+                .filter(ledger -> ledger.hasOpenAssumption() && ledger.isAssumptionDisproved())
+                .findFirst();
+    }
+
+    /** Hands the open assumptions to the forced ledger of {@code forcedEpoch}, which assumes nothing. */
+    void supersedeAssumptions(long forcedEpoch) {
+        openLedgers.stream()
+                .filter(Ledger::hasOpenAssumption)
+                .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.setSupersedingEpoch(forcedEpoch));
     }
 
     /** Returns the newest forced ledger that is not signed off. Receipts may name payouts of its unknown range. */
@@ -84,10 +111,10 @@ public final class LedgerBook {
         return openLedgers.reversed().stream().filter(Ledger::isForced).findFirst();
     }
 
-    /** Returns the newest epoch that a forced failover started, or 0. */
+    /** Returns the newest epoch that started without a seal quorum, or 0. */
     public long getForcedEpoch() {
         return ledgers.descendingMap().values().stream()
-                .filter(Ledger::isForced)
+                .filter(ledger -> EpochStarts.skipsSealQuorum(ledger.getStart()))
                 .mapToLong(Ledger::getEpoch)
                 .findFirst()
                 .orElse(0);
@@ -95,6 +122,27 @@ public final class LedgerBook {
 
     /** Classifies {@code token} against the log that is applied up to {@code applied}. */
     TokenCheck checkToken(LogPoint token, LogPoint applied) {
+        if (token.getEpoch() < applied.getEpoch()) {
+            Ledger ledger = ledgers.get(token.getEpoch());
+            if (ledger != null
+                    && ledger.getSupersedingEpoch() != 0
+                    && EpochStarts.assumesCurrentWitnesses(ledger.getStart())) {
+                // The lost history may have used the same epoch and position for another record.
+                return new TokenCheck.Lost(ledger.getSupersedingEpoch());
+            }
+        }
+        TokenCheck check = classifyPoint(token, applied);
+        return check instanceof TokenCheck.Invalid && openLedgers.stream().anyMatch(LedgerBook::mayFollowRestore)
+                ? new TokenCheck.NotReached()
+                : check;
+    }
+
+    /** Returns whether a forced ledger discarded the record at {@code point}. */
+    public boolean isDiscarded(LogPoint point, LogPoint applied) {
+        return classifyPoint(point, applied) instanceof TokenCheck.Lost;
+    }
+
+    private TokenCheck classifyPoint(LogPoint token, LogPoint applied) {
         if (token.getPosition() == 0) {
             return new TokenCheck.Reached();
         }

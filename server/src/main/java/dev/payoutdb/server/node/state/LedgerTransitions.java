@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
@@ -47,6 +48,9 @@ final class LedgerTransitions {
                     .setLastBodyPosition(endPosition)
                     .build());
             header.setLedgerOpeningPosition(start.getReplayPosition());
+            if (EpochStarts.hasUnknownRange(start)) {
+                state.ledgers.supersedeAssumptions(stamp.epoch());
+            }
         }
         Ledger ledger = state.ledgers.getForUpdate(stamp.epoch());
         List<IndexEntry> entries =
@@ -138,6 +142,7 @@ final class LedgerTransitions {
             case SIGNED_OFF -> state.ledgers.signOff(ledger, stamp.timestampMs(), null);
             case RECEIPTS_READ -> ledger.row.setReceiptsRead(true);
             case CLAIMS_REBUILT -> ledger.row.setClaimsRebuilt(true);
+            case RESTORE_DETECTED -> ledger.row.setRestoreReason(update.getReason());
             case STEP_UNSPECIFIED, UNRECOGNIZED ->
                 throw new IllegalStateException("Unknown ledger step=" + update.getStepValue());
         }

@@ -30,11 +30,13 @@ final class RecordApplier {
     private final PayoutUpdater updater;
     private final OutboxTransitions outbox;
     private final LedgerTransitions ledgers;
+    private final UnexplainedReceiptTransitions unexplained;
 
     RecordApplier(ShardState state) {
         this.state = state;
         updater = new PayoutUpdater(state);
         outbox = new OutboxTransitions(state, updater);
+        unexplained = new UnexplainedReceiptTransitions(state, outbox);
         ledgers = new LedgerTransitions(state, updater, outbox);
     }
 
@@ -70,6 +72,8 @@ final class RecordApplier {
                 case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
                 case LEDGER_UPDATE -> ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
                 case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);
+                case UNEXPLAINED_RECEIPT -> unexplained.applyFinding(record.getUnexplainedReceipt(), stamp);
+                case RECEIPT_LOG_PROGRESS -> state.getUnexplainedReceipts().setProgress(record.getReceiptLogProgress());
                 case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
                 case KIND_NOT_SET ->
                     throw new IllegalStateException(
@@ -77,6 +81,9 @@ final class RecordApplier {
             }
         }
         updater.packFinishedPayouts();
+        if (header.hasRestoredFrom()) {
+            header.clearRestoredFrom();
+        }
         header.setApplied(Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
         return true;
     }
@@ -116,6 +123,7 @@ final class RecordApplier {
             ledgers.addForcedEntry(payout.setState(PayoutState.UNCERTAIN), stamp);
         }
         updater.insert(payout, stamp);
+        unexplained.applyEarlierFindings(evidence, stamp);
     }
 
     private void applyOperatorAction(OperatorAction action, RecordStamp stamp) {
@@ -145,6 +153,10 @@ final class RecordApplier {
                     ledger.row.setFenceConfirmedBy(operator);
                 }
             }
+            case ACCEPT_RECEIPTS_THROUGH_SEQUENCE ->
+                state.getUnexplainedReceipts().acceptThrough(action.getAcceptReceiptsThroughSequence());
+            case DECLARE_OTHER_SYSTEMS ->
+                state.getUnexplainedReceipts().setOtherSystems(action.getDeclareOtherSystems());
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
         }

@@ -132,6 +132,11 @@ public final class ShardState implements StateView {
     }
 
     @Override
+    public boolean isHistoryComplete() {
+        return !reloading && ledgers.isHistoryComplete();
+    }
+
+    @Override
     public TokenCheck checkToken(LogPoint token) {
         return ledgers.checkToken(token, getApplied());
     }
@@ -191,6 +196,10 @@ public final class ShardState implements StateView {
             original = findReplacedPayout(original.getEvidence());
         }
         return original != null;
+    }
+
+    public UnexplainedReceipts getUnexplainedReceipts() {
+        return tables.unexplainedReceipts;
     }
 
     public LedgerBook getLedgers() {

@@ -44,6 +44,7 @@ final class StateTables {
     final PositionTable<StoredBatch> batches;
     final PositionTable<StoredLedger> ledgers;
     final PositionTable<StoredOperatorAction> actions;
+    final UnexplainedReceipts unexplainedReceipts;
     final StateHeader.Builder header;
 
     private final List<WriteBackTable> tables;
@@ -91,6 +92,8 @@ final class StateTables {
                 'x',
                 StoredOperatorAction::toByteArray,
                 bytes -> Protos.parse(StoredOperatorAction.parser(), bytes));
+        header = readHeader(store, clusterId, shard);
+        unexplainedReceipts = new UnexplainedReceipts(store, 'v', 'w', header);
         tables = List.of(
                 accounts,
                 batches,
@@ -100,8 +103,9 @@ final class StateTables {
                 pending.getTable(),
                 payouts,
                 awaitingReceipt.getTable(),
+                unexplainedReceipts.getRowTable(),
+                unexplainedReceipts.getIndexTable(),
                 actions);
-        header = readHeader(store, clusterId, shard);
     }
 
     private static StateHeader.Builder readHeader(KeyValueStore store, String clusterId, int shard) {

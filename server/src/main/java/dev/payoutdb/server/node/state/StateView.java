@@ -22,6 +22,11 @@ public interface StateView {
     /** Returns false while a forced failover has lost claims that are not rebuilt, or during a snapshot load. */
     boolean areClaimsComplete();
 
+    /** Returns false while committed records may be missing, so that a row's absence proves nothing. */
+    default boolean isHistoryComplete() {
+        return areClaimsComplete();
+    }
+
     TokenCheck checkToken(LogPoint token);
 
     @Nullable

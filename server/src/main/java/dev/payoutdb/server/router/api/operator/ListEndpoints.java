@@ -99,6 +99,12 @@ public final class ListEndpoints {
             }
             case CONFIRM_FENCE_LEDGER_EPOCH ->
                 writeLedgerAction(json, "confirm_fence", new LedgerId(shard, action.getConfirmFenceLedgerEpoch()));
+            case ACCEPT_RECEIPTS_THROUGH_SEQUENCE -> json.writeStringField("action", "accept_receipts");
+            case DECLARE_OTHER_SYSTEMS -> {
+                json.writeStringField("action", "declare_other_systems");
+                JsonValues.writeStrings(
+                        json, "key_prefixes", action.getDeclareOtherSystems().getKeyPrefixesList());
+            }
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action on shard=%d at position=%d"
                         .formatted(shard, shardAction.stored().getPosition()));

@@ -1,0 +1,27 @@
+package dev.payoutdb.core.payout;
+
+import dev.payoutdb.core.proto.EpochStartOrBuilder;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.SealAssumption;
+
+/** What an epoch start proves about the log before it. */
+public final class EpochStarts {
+    private EpochStarts() {}
+
+    /** Returns whether committed records may be missing before {@code start}. Its ledger is then a forced ledger. */
+    public static boolean hasUnknownRange(EpochStartOrBuilder start) {
+        return start.getCause() == PromotionCause.FORCED_FAILOVER || start.getCause() == PromotionCause.RESTORE;
+    }
+
+    /** Returns whether {@code start} needs no seal quorum, and so voids the older logs of all witnesses. */
+    public static boolean skipsSealQuorum(EpochStartOrBuilder start) {
+        return start.getCause() == PromotionCause.FORCED_FAILOVER
+                || start.getRestore().hasBackup();
+    }
+
+    /** Returns whether the seal of {@code start} relied on witnesses that may have had old disks. */
+    public static boolean assumesCurrentWitnesses(EpochStartOrBuilder start) {
+        return start.getAssumption() == SealAssumption.RESTARTED_WITNESSES
+                || start.getAssumption() == SealAssumption.EMPTY_WITNESS;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.OtherSystems;
+import dev.payoutdb.core.proto.ReceiptLogProgress;
+import dev.payoutdb.core.proto.ReceiptLogState;
+import dev.payoutdb.core.proto.ReceiptLogStateOrBuilder;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredUnexplainedReceipt;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.core.proto.UnexplainedReceiptRow;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Function;
+
+/** The receipts without a payout, by key and in the order found, and how far the provider's log has been read. */
+public final class UnexplainedReceipts {
+    /** Bounds a row. One finding already stops its key, and {@code audit} lists every receipt. */
+    private static final int MAX_ENTRIES_PER_KEY = 16;
+
+    private static final int ENTRY_BYTES = 600;
+
+    private final RowTable<UnexplainedReceiptRow, UnexplainedReceiptRow> rows;
+    private final PositionTable<String> rowKeysBySequence;
+    private final StateHeader.Builder header;
+
+    UnexplainedReceipts(KeyValueStore store, char rowPrefix, char indexPrefix, StateHeader.Builder header) {
+        this.header = header;
+        rows = new RowTable<>(
+                store,
+                rowPrefix,
+                new RowTable.Codec<>(
+                        Function.identity(),
+                        Function.identity(),
+                        UnexplainedReceiptRow::toByteArray,
+                        bytes -> Protos.parse(UnexplainedReceiptRow.parser(), bytes),
+                        row -> row.getEntriesCount() * ENTRY_BYTES));
+        rowKeysBySequence = new PositionTable<>(
+                store,
+                indexPrefix,
+                key -> key.getBytes(StandardCharsets.UTF_8),
+                bytes -> new String(bytes, StandardCharsets.UTF_8));
+    }
+
+    WriteBackTable getRowTable() {
+        return rows;
+    }
+
+    WriteBackTable getIndexTable() {
+        return rowKeysBySequence;
+    }
+
+    /** Returns the findings of {@code idempotencyKey}, oldest first. A shard without any reads nothing. */
+    public List<UnexplainedReceipt> findByKey(String idempotencyKey) {
+        return getState().getRowCount() == 0
+                ? List.of()
+                : readRow(idempotencyKey).getEntriesList().stream()
+                        .map(StoredUnexplainedReceipt::getFinding)
+                        .toList();
+    }
+
+    /** Returns whether a record of {@code finding} would add nothing. */
+    public boolean contains(UnexplainedReceipt finding) {
+        List<UnexplainedReceipt> stored = findByKey(getRowKey(finding));
+        String receiptId = finding.getReceipt().getReceiptId();
+        return stored.size() >= MAX_ENTRIES_PER_KEY
+                || stored.stream()
+                        .anyMatch(other -> other.getReceipt().getReceiptId().equals(receiptId));
+    }
+
+    /** Returns the next findings that raised an alarm, and none only at the end. */
+    public List<StoredUnexplainedReceipt> scanFindings(long afterSequence, int limit) {
+        return rowKeysBySequence.scan(afterSequence, limit).entrySet().stream()
+                .flatMap(indexEntry -> readRow(indexEntry.getValue()).getEntriesList().stream()
+                        .filter(entry -> entry.getSequence() == indexEntry.getKey()))
+                .toList();
+    }
+
+    /** Counts the findings that no operator has accepted. */
+    public long countUnaccepted() {
+        return getState().getLastSequence() - getState().getAcceptedSequence();
+    }
+
+    public boolean belongsToOtherSystem(String idempotencyKey) {
+        return getState().getOtherSystems().getKeyPrefixesList().stream().anyMatch(idempotencyKey::startsWith);
+    }
+
+    /** Returns how far the log of {@code provider} has been read, which is its start if it never was. */
+    public ReceiptLogProgress getProgress(String provider) {
+        return getState().getProgressList().stream()
+                .filter(progress -> progress.getProvider().equals(provider))
+                .findFirst()
+                .orElseGet(() ->
+                        ReceiptLogProgress.newBuilder().setProvider(provider).build());
+    }
+
+    public ReceiptLogStateOrBuilder getState() {
+        return header.getReceiptLogOrBuilder();
+    }
+
+    /** Stores {@code finding}, and returns whether it is new. */
+    boolean addFinding(UnexplainedReceipt finding, long timestampMs) {
+        if (contains(finding)) {
+            return false;
+        }
+        String rowKey = getRowKey(finding);
+        UnexplainedReceiptRow row = readRow(rowKey);
+        ReceiptLogState.Builder state = header.getReceiptLogBuilder();
+        StoredUnexplainedReceipt.Builder entry =
+                StoredUnexplainedReceipt.newBuilder().setFinding(finding).setFoundAtMs(timestampMs);
+        if (raisesAlarm(finding, row)) {
+            state.setLastSequence(state.getLastSequence() + 1);
+            entry.setSequence(state.getLastSequence());
+            rowKeysBySequence.insert(entry.getSequence(), rowKey);
+        }
+        state.setRowCount(state.getRowCount() + (row.getEntriesCount() == 0 ? 1 : 0));
+        rows.add(rowKey, row.toBuilder().addEntries(entry).build());
+        rows.pack(rowKey);
+        return true;
+    }
+
+    /** A declared system's payment is expected, and the return of a known finding moves no further money out. */
+    private boolean raisesAlarm(UnexplainedReceipt finding, UnexplainedReceiptRow row) {
+        boolean isReturnOfFinding = row.getEntriesCount() > 0
+                && !finding.getReceipt().getReturnedReceiptId().isEmpty();
+        return !isReturnOfFinding && !belongsToOtherSystem(finding.getIdempotencyKey());
+    }
+
+    void acceptThrough(long sequence) {
+        ReceiptLogState.Builder state = header.getReceiptLogBuilder();
+        state.setAcceptedSequence(Math.clamp(sequence, state.getAcceptedSequence(), state.getLastSequence()));
+    }
+
+    void setOtherSystems(OtherSystems otherSystems) {
+        header.getReceiptLogBuilder().setOtherSystems(otherSystems);
+    }
+
+    void setProgress(ReceiptLogProgress progress) {
+        ReceiptLogState.Builder state = header.getReceiptLogBuilder();
+        int index = state.getProgressList().indexOf(getProgress(progress.getProvider()));
+        if (index < 0) {
+            state.addProgress(progress);
+        } else {
+            state.setProgress(index, progress);
+        }
+    }
+
+    private UnexplainedReceiptRow readRow(String rowKey) {
+        UnexplainedReceiptRow row = rows.find(rowKey);
+        return row == null ? UnexplainedReceiptRow.getDefaultInstance() : row;
+    }
+
+    /** A receipt without a key is stored under its ID, behind a character that no idempotency key has. */
+    private static String getRowKey(UnexplainedReceipt finding) {
+        return finding.getIdempotencyKey().isEmpty()
+                ? "\0" + finding.getReceipt().getReceiptId()
+                : finding.getIdempotencyKey();
+    }
+}
