@@ -45,6 +45,7 @@ public final class CsvInput implements Closeable {
 
     private final Path path;
     private final Charset charset;
+    private final List<String> ignoredColumns;
     private final Map<String, String> columnsByHeader = new LinkedHashMap<>();
     private final LastCharacterReader source;
     private final BufferedReader reader;
@@ -81,19 +82,15 @@ public final class CsvInput implements Closeable {
         }
     }
 
-    public CsvInput(Path path, Charset charset, List<String> requiredColumns) throws IOException {
-        this(path, charset, requiredColumns, Map.of());
-    }
-
-    /** {@code headersByColumn} gives the file's own header for some of the columns. */
-    public CsvInput(Path path, Charset charset, List<String> requiredColumns, Map<String, String> headersByColumn)
-            throws IOException {
+    public CsvInput(Path path, CsvOptions options, List<String> requiredColumns) throws IOException {
         this.path = path;
-        this.charset = charset;
+        this.charset = options.charset;
+        ignoredColumns =
+                options.ignoredHeaders.stream().map(CsvInput::normalizeColumn).toList();
         if (!Files.exists(path) || Files.isDirectory(path)) {
             throw createError("the file does not exist, or is a directory");
         }
-        headersByColumn.forEach((column, headerText) -> {
+        options.headersByColumn.forEach((column, headerText) -> {
             if (columnsByHeader.put(normalizeColumn(headerText), normalizeColumn(column)) != null) {
                 throw createError("--column names the header %s twice".formatted(headerText));
             }
@@ -137,6 +134,25 @@ public final class CsvInput implements Closeable {
 
     public List<String> getColumns() {
         return header.columns();
+    }
+
+    /** Returns the file's columns that are neither in {@code usedColumns} nor dismissed by an option. It also checks those options. */
+    public List<String> listUnusedColumns(List<String> usedColumns) {
+        for (String column : columnsByHeader.values()) {
+            if (!usedColumns.contains(column)) {
+                throw createError("the NAME in --column NAME=HEADER is %s, and must be one of %s"
+                        .formatted(column, String.join(", ", usedColumns)));
+            }
+        }
+        for (String column : ignoredColumns) {
+            if (usedColumns.contains(column)) {
+                throw createError("--ignore-column names %s, which this command reads".formatted(column));
+            }
+        }
+        return header.columns().stream()
+                .filter(column ->
+                        !column.isEmpty() && !usedColumns.contains(column) && !ignoredColumns.contains(column))
+                .toList();
     }
 
     public char getSeparator() {

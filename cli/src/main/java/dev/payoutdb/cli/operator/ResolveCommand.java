@@ -1,13 +1,11 @@
 package dev.payoutdb.cli.operator;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.payoutdb.cli.csv.CsvInput;
-import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.SpillFile;
+import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
@@ -15,76 +13,57 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.client.model.Resolution;
-import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PayoutValidator;
-import dev.payoutdb.core.text.CsvCells;
-import java.io.DataInput;
-import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.charset.Charset;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-/** Closes the payouts of an exported file with the bank's answers. */
+/** Closes payouts with the bank's answers. It compares the whole file with the stored payouts before it changes one. */
 @Command(
         name = "resolve",
         description = {
             "Close uncertain or unresolved payouts with the bank's answer. Asks first.",
-            "FILE is an exported CSV file, or any with the columns idempotency_key and version. The columns resolve_as and bank_confirmation, or else the options, give the answer. Rows without an answer are skipped."
+            "FILE is an exported CSV file, or any with the column idempotency_key, such as the bank's own. The columns resolve_as and bank_confirmation, or else the options, give the answer. Rows without an answer are skipped."
         })
 final class ResolveCommand extends OperatorCommand {
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENCY = 8;
-    private static final int MAX_CONFIRMATION_LENGTH = 1_000;
 
-    @Parameters(paramLabel = "FILE")
-    Path path;
+    @Mixin
+    ResolutionFile file;
 
-    @Option(
-            names = "--as",
-            paramLabel = "paid|declined|cancelled",
-            description = "The state for rows whose resolve_as is empty.")
-    String defaultState = "";
-
-    @Option(
-            names = "--bank-confirmation",
-            paramLabel = "TEXT",
-            description = "The bank's statement for rows whose bank_confirmation is empty.")
-    String defaultConfirmation = "";
-
-    @Option(
-            names = "--encoding",
-            paramLabel = "E",
-            defaultValue = "UTF-8",
-            description = "The file's encoding. Default: ${DEFAULT-VALUE}.")
-    Charset charset;
+    @Option(names = "--dry-run", description = "Show what would be closed, and change nothing.")
+    boolean isDryRun;
 
     @Mixin
     ConfirmationOption confirmation;
 
-    @Mixin
-    ReasonOption reason;
+    @Option(
+            names = "--reason",
+            paramLabel = "TEXT",
+            description = "Why. It is recorded with each payout, and required except in a dry run.")
+    String reason = "";
 
-    private long skippedCount;
+    /** The payouts to close, by their new state and then by currency. */
+    private final Map<PayoutState, Map<String, Sum>> plannedSums = new TreeMap<>();
+
+    private long answerCount;
     private long failedCount;
     private int exitCode = ExitCodes.OK;
 
-    record Report(long resolvedCount, long failedCount, long skippedCount) {}
+    record Report(long resolvedCount, long failedCount, long skippedCount, boolean dryRun) {}
 
     @Override
     protected boolean isLongRunning() {
@@ -94,54 +73,108 @@ final class ResolveCommand extends OperatorCommand {
     @Override
     protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
             throws IOException, InterruptedException {
-        try (SpillFile<Resolution> resolutions = new SpillFile<>(new ResolutionCodec())) {
-            Map<PayoutState, Long> counts = readFile(resolutions);
-            long count = counts.values().stream().mapToLong(Long::longValue).sum();
-            if (count > 0) {
-                terminal.confirm(
-                        confirmation.isConfirmed, "This closes payouts for good: %s.".formatted(counts), "yes");
-            }
-            try (Progress progress = terminal.startProgress("Resolving", count)) {
-                Tasks.runAll(IntStream.range(0, CONCURRENCY).boxed().toList(), CONCURRENCY, workerIndex -> {
-                    for (List<Resolution> batch = resolutions.readNext(BATCH_SIZE);
-                            !batch.isEmpty();
-                            batch = resolutions.readNext(BATCH_SIZE)) {
-                        recordFailures(resolveBatch(batch, client, operator), terminal);
-                        progress.advance(batch.size());
-                    }
-                    return workerIndex;
-                });
+        checkUsage(isDryRun || !reason.isBlank(), "Missing required option: '--reason=TEXT'");
+        try (SpillFile<Resolution> answers = new SpillFile<>(ResolutionFile.CODEC);
+                SpillFile<Resolution> changes = new SpillFile<>(ResolutionFile.CODEC)) {
+            long skippedCount = file.readResolutions(answer -> {
+                answers.append(answer);
+                answerCount++;
+            });
+            processBatches(
+                    answers,
+                    terminal,
+                    "Checking",
+                    batch -> planChanges(batch, findPayouts(client, batch), changes, terminal));
+            if (isDryRun) {
+                terminal.printNote("Dry run: nothing was changed. It would close: " + describePlan());
+            } else if (!plannedSums.isEmpty()) {
+                terminal.confirm(confirmation.isConfirmed, "This permanently closes: " + describePlan(), "yes");
+                processBatches(
+                        changes, terminal, "Resolving", batch -> resolveBatch(batch, client, operator, terminal));
             }
             if (json) {
-                terminal.printJson(new Report(count - failedCount, failedCount, skippedCount));
+                terminal.printJson(new Report(answerCount - failedCount, failedCount, skippedCount, isDryRun));
             } else {
-                terminal.printLine("%s resolved, %s failed, %s without an answer"
+                terminal.printLine("%s %s, %s %s, %s without an answer"
                         .formatted(
-                                Text.formatCount(count - failedCount),
+                                Text.formatCount(answerCount - failedCount),
+                                isDryRun ? "would be resolved" : "resolved",
                                 Text.formatCount(failedCount),
+                                isDryRun ? "would fail" : "failed",
                                 Text.formatCount(skippedCount)));
             }
             return exitCode;
         }
     }
 
-    private synchronized void recordFailures(List<Map.Entry<String, Problem>> failures, Terminal terminal) {
-        for (Map.Entry<String, Problem> failure : failures) {
-            terminal.printNote("error: %s: %s"
-                    .formatted(failure.getKey(), failure.getValue().detail()));
-            failedCount++;
-            exitCode =
-                    Math.max(exitCode, failure.getValue().isTransient() ? ExitCodes.UNAVAILABLE : ExitCodes.ATTENTION);
+    private void processBatches(
+            SpillFile<Resolution> source, Terminal terminal, String label, Consumer<List<Resolution>> processor)
+            throws IOException, InterruptedException {
+        try (Progress progress = terminal.startProgress(label, answerCount)) {
+            Tasks.runAll(IntStream.range(0, CONCURRENCY).boxed().toList(), CONCURRENCY, workerIndex -> {
+                for (List<Resolution> batch = source.readNext(BATCH_SIZE);
+                        !batch.isEmpty();
+                        batch = source.readNext(BATCH_SIZE)) {
+                    processor.accept(batch);
+                    progress.advance(batch.size());
+                }
+                return workerIndex;
+            });
         }
     }
 
-    /** Returns the failures by key. A payout that has the requested state already is no failure, so the command can be run again. */
-    private List<Map.Entry<String, Problem>> resolveBatch(
-            List<Resolution> batch, PayoutdbClient client, OperatorClient operator) {
-        List<Result> results = operator.resolvePayouts(batch, reason.text);
-        List<Map.Entry<String, Problem>> failures = new ArrayList<>();
-        List<Resolution> refusedResolutions = new ArrayList<>();
-        List<Problem> refusals = new ArrayList<>();
+    /** A payout that has the requested state already is no failure, so the command can be run again. */
+    private synchronized void planChanges(
+            List<Resolution> answers, Map<String, Payout> payouts, SpillFile<Resolution> changes, Terminal terminal) {
+        for (Resolution answer : answers) {
+            Payout payout = payouts.get(answer.idempotencyKey());
+            if (payout == null) {
+                recordFailure(answer, "No payout has this key.", ExitCodes.ATTENTION, terminal);
+            } else if (payout.state() != answer.state()) {
+                String refusal = findRefusal(answer, payout);
+                if (refusal.isEmpty()) {
+                    changes.append(new Resolution(
+                            answer.idempotencyKey(), answer.state(), payout.version(), answer.bankConfirmation()));
+                    plannedSums
+                            .computeIfAbsent(answer.state(), _ -> new TreeMap<>())
+                            .computeIfAbsent(payout.currency(), _ -> new Sum())
+                            .add(payout.amountMinor());
+                } else {
+                    recordFailure(answer, refusal, ExitCodes.ATTENTION, terminal);
+                }
+            }
+        }
+    }
+
+    /** Returns why the shard would refuse {@code answer}, or an empty string. */
+    private static String findRefusal(Resolution answer, Payout payout) {
+        boolean isUnresolved = payout.gap() != null && payout.gap().status() == GapStatus.UNRESOLVED;
+        if (payout.state() != PayoutState.UNCERTAIN && !(payout.state() == PayoutState.PENDING && isUnresolved)) {
+            return "The payout is %s. Only an uncertain or unresolved one can be resolved.".formatted(payout.state());
+        }
+        return answer.expectedVersion() == ResolutionFile.CURRENT_VERSION
+                        || answer.expectedVersion() == payout.version()
+                ? ""
+                : "The payout has changed since the export. Export it again, and check the bank's answer.";
+    }
+
+    private String describePlan() {
+        return plannedSums.isEmpty()
+                ? "nothing."
+                : plannedSums.entrySet().stream()
+                        .flatMap(state -> state.getValue().entrySet().stream()
+                                .map(sum -> "%s as %s (%s %s)"
+                                        .formatted(
+                                                Text.formatCount(sum.getValue().getCount()), state.getKey(),
+                                                Text.formatAmount(sum.getValue().getAmountMinor(), sum.getKey()),
+                                                        sum.getKey())))
+                        .collect(Collectors.joining(", ", "", "."));
+    }
+
+    private void resolveBatch(
+            List<Resolution> batch, PayoutdbClient client, OperatorClient operator, Terminal terminal) {
+        List<Result> results = operator.resolvePayouts(batch, reason);
+        Map<Resolution, Problem> conflicts = new LinkedHashMap<>();
         for (int index = 0; index < batch.size(); index++) {
             Problem problem = results.get(index).error();
             if (problem == null) {
@@ -151,93 +184,34 @@ final class ResolveCommand extends OperatorCommand {
                 throw PayoutdbException.create(problem);
             }
             if (problem.status() == 409) {
-                refusedResolutions.add(batch.get(index));
-                refusals.add(problem);
+                conflicts.put(batch.get(index), problem);
             } else {
-                failures.add(Map.entry(batch.get(index).idempotencyKey(), problem));
+                recordFailure(
+                        batch.get(index),
+                        problem.detail(),
+                        problem.isTransient() ? ExitCodes.UNAVAILABLE : ExitCodes.ATTENTION,
+                        terminal);
             }
         }
-        List<Result> current = client.openSession()
-                .withMaxStaleness(Duration.ZERO)
-                .lookUpPayouts(refusedResolutions.stream()
-                        .map(Resolution::idempotencyKey)
-                        .toList());
-        for (int index = 0; index < current.size(); index++) {
-            Payout payout = current.get(index).payout();
-            Resolution resolution = refusedResolutions.get(index);
+        // A retry conflicts with its own first attempt.
+        Map<String, Payout> payouts = findPayouts(client, List.copyOf(conflicts.keySet()));
+        conflicts.forEach((resolution, problem) -> {
+            Payout payout = payouts.get(resolution.idempotencyKey());
             if (payout == null || payout.state() != resolution.state()) {
-                failures.add(Map.entry(resolution.idempotencyKey(), refusals.get(index)));
+                recordFailure(resolution, problem.detail(), ExitCodes.ATTENTION, terminal);
             }
-        }
-        return failures;
+        });
     }
 
-    private Map<PayoutState, Long> readFile(SpillFile<Resolution> resolutions) throws IOException {
-        Map<PayoutState, Long> counts = new EnumMap<>(PayoutState.class);
-        try (CsvInput input = new CsvInput(path, charset, List.of("idempotency_key", "version"))) {
-            for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
-                if (row.getRawCell("idempotency_key").startsWith(CsvCells.TRAILER_PREFIX)
-                        && row.getCell("version").isEmpty()) {
-                    continue;
-                }
-                try {
-                    Resolution resolution = parseRow(row);
-                    if (resolution == null) {
-                        skippedCount++;
-                    } else {
-                        resolutions.append(resolution);
-                        counts.merge(resolution.state(), 1L, Long::sum);
-                    }
-                } catch (InvalidRowException error) {
-                    throw input.createError(
-                            "row %d: %s. Nothing was changed.".formatted(row.number(), error.getMessage()));
-                }
-            }
-        }
-        return counts;
+    private static Map<String, Payout> findPayouts(PayoutdbClient client, List<Resolution> resolutions) {
+        return PayoutLookup.findPayouts(
+                client, resolutions.stream().map(Resolution::idempotencyKey).toList());
     }
 
-    private @Nullable Resolution parseRow(CsvInput.Row row) throws InvalidRowException {
-        row.checkCellCount();
-        String state = (row.getCell("resolve_as").isEmpty() ? defaultState : row.getCell("resolve_as"))
-                .toUpperCase(Locale.ROOT);
-        if (state.isEmpty()) {
-            return null;
-        }
-        if (!state.matches("PAID|DECLINED|CANCELLED")) {
-            throw new InvalidRowException("resolve_as or --as must be paid, declined or cancelled");
-        }
-        String confirmation =
-                row.getCell("bank_confirmation").isEmpty() ? defaultConfirmation : row.getCell("bank_confirmation");
-        if (confirmation.isBlank() || confirmation.length() > MAX_CONFIRMATION_LENGTH) {
-            throw new InvalidRowException("bank_confirmation or --bank-confirmation must have 1 to %d characters"
-                    .formatted(MAX_CONFIRMATION_LENGTH));
-        }
-        if (!row.getCell("version").matches("\\d{1,18}")) {
-            throw new InvalidRowException("version must be the integer that the export gave");
-        }
-        String key = CsvCells.removeTextMarker(row.getRawCell("idempotency_key"));
-        try {
-            PayoutValidator.validateKey("idempotency_key", key);
-        } catch (InvalidPayoutException error) {
-            throw new InvalidRowException(requireNonNull(error.getMessage()));
-        }
-        return new Resolution(key, PayoutState.valueOf(state), Long.parseLong(row.getCell("version")), confirmation);
-    }
-
-    private static final class ResolutionCodec implements SpillFile.Codec<Resolution> {
-        @Override
-        public void write(DataOutput output, Resolution resolution) throws IOException {
-            output.writeUTF(resolution.idempotencyKey());
-            output.writeUTF(resolution.state().name());
-            output.writeLong(resolution.expectedVersion());
-            output.writeUTF(resolution.bankConfirmation());
-        }
-
-        @Override
-        public Resolution read(DataInput input) throws IOException {
-            return new Resolution(
-                    input.readUTF(), PayoutState.valueOf(input.readUTF()), input.readLong(), input.readUTF());
-        }
+    private synchronized void recordFailure(
+            Resolution resolution, String cause, int failureExitCode, Terminal terminal) {
+        terminal.printNote("error: %s: %s".formatted(resolution.idempotencyKey(), cause));
+        failedCount++;
+        exitCode = Math.max(exitCode, failureExitCode);
     }
 }

@@ -46,7 +46,7 @@ final class Payroll implements Closeable {
 
     /** Reads the file, and adds each invalid or repeated row to {@code problems}. */
     void readFile(Path path, PayrollOptions options, RowProblems problems, Progress progress) throws IOException {
-        try (CsvInput input = new CsvInput(path, options.charset, RowParser.REQUIRED_COLUMNS, options.headersByColumn);
+        try (CsvInput input = new CsvInput(path, options.csv, RowParser.REQUIRED_COLUMNS);
                 SpillPartitions<KeyRow> keys =
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
             RowParser parser = new RowParser(input, options);

@@ -1,12 +1,10 @@
 package dev.payoutdb.cli.pay;
 
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
+import dev.payoutdb.cli.csv.CsvOptions;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a payroll file is read. */
@@ -33,25 +31,13 @@ final class PayrollOptions {
             description = "Needed only for amounts such as 1,234 or 1.234.")
     AmountParser.@Nullable DecimalSeparator decimalSeparator;
 
-    @Option(names = "--encoding", paramLabel = "E", description = "The file's encoding. Default: UTF-8.")
-    Charset charset = StandardCharsets.UTF_8;
+    @Mixin
+    CsvOptions csv = new CsvOptions();
 
     @Option(
             names = "--trust-long-numbers",
             description = "Accept bank numbers that have only zeros after their 15th digit.")
     boolean trustsLongNumbers;
-
-    @Option(
-            names = "--column",
-            paramLabel = "NAME=HEADER",
-            description = "Read the column NAME from the one with this header, as in amount='Net Pay'. Repeatable.")
-    Map<String, String> headersByColumn = new LinkedHashMap<>();
-
-    @Option(
-            names = "--ignore-column",
-            paramLabel = "HEADER",
-            description = "Pay every row whatever this column says, such as a date or a status. Repeatable.")
-    List<String> ignoredHeaders = new ArrayList<>();
 
     @Option(
             names = "--expect-count",

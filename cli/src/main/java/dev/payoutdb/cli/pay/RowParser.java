@@ -17,6 +17,7 @@ import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a row into a request, and applies the server's own validation to it. */
@@ -53,13 +54,6 @@ final class RowParser {
                     "the file has the column idempotency_key, so --split-column has no effect. Omit it.");
         }
         payRunRefusal = options.payRun == null ? null : PayRunId.findCreationRefusal(options.payRun);
-        for (String column : options.headersByColumn.keySet()) {
-            if (!isUsed(CsvInput.normalizeColumn(column))) {
-                throw input.createError(
-                        "--column names %s, which is not a column that pay reads. The form is NAME=HEADER, as in amount='Net Pay'."
-                                .formatted(column));
-            }
-        }
         if (options.splitColumn != null && (splitColumn.isEmpty() || !columns.contains(splitColumn))) {
             throw input.createError("the header lacks the column of --split-column=" + options.splitColumn);
         }
@@ -67,24 +61,14 @@ final class RowParser {
             throw input.createError(
                     "--split-column must not be amount, or a corrected amount would be paid in addition");
         }
-        List<String> waivedColumns =
-                options.ignoredHeaders.stream().map(CsvInput::normalizeColumn).toList();
-        waivedColumns.stream().filter(this::isUsed).findFirst().ifPresent(column -> {
-            throw input.createError("--ignore-column names %s, which is part of each payout".formatted(column));
-        });
-        ignoredColumns = columns.stream()
-                .filter(column -> !column.isEmpty() && !isUsed(column) && !waivedColumns.contains(column))
-                .toList();
+        ignoredColumns = input.listUnusedColumns(
+                Stream.of(REQUIRED_COLUMNS, OPTIONAL_COLUMNS, derivesKeys ? List.of(splitColumn) : List.<String>of())
+                        .flatMap(List::stream)
+                        .toList());
         LocalDate today = LocalDate.now(ZoneId.systemDefault());
         instructionColumns = ignoredColumns.stream()
                 .map(column -> new InstructionColumn(column, today))
                 .toList();
-    }
-
-    private boolean isUsed(String column) {
-        return REQUIRED_COLUMNS.contains(column)
-                || OPTIONAL_COLUMNS.contains(column)
-                || (derivesKeys && column.equals(splitColumn));
     }
 
     List<String> getIgnoredColumns() {

@@ -116,7 +116,7 @@ class PayrollFileTest {
                 "w2,5,USD,011000015,123|5 cells",
                 "w1,6,USD,011000015,123,B|repeats the account of row 2",
                 "w2,5,XAU,011000015,123,B|ISO 4217",
-                ",5,,,,Total|total",
+                ",5,,,,Subtotal|subtotal",
                 "w2,5\u001b[2J,USD,011000015,123,B|\\u001b"
             })
     void refusesRowWithNumberAndCause(String row, String expectedCause) throws IOException {
