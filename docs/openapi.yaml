@@ -721,9 +721,9 @@ components:
     Destination:
       type: object
       additionalProperties: false
-      required: [routing_number, account_number, holder_name]
+      required: [account_number, holder_name]
       properties:
-        routing_number: {type: string, minLength: 1, maxLength: 64}
+        routing_number: {type: string, maxLength: 64, description: Required unless account_number is an IBAN.}
         account_number: {type: string, minLength: 1, maxLength: 64, description: 'Masked in replies, as in `****6789`.'}
         holder_name: {type: string, minLength: 1, maxLength: 255}
     PayoutRequest:

@@ -250,3 +250,22 @@ With default settings, east was destroyed with a gap of a million paid payouts o
 - **Spreadsheet forms.** Of 69 generated variants of `examples/payroll.csv`, before and after the parallel parser, 45 gave the expected totals, 24 were refused, and none
   gave other totals. One refusal is of an ordinary form: amounts in exponent notation. It stays, because a spreadsheet rounds
   when it writes that form. The comparison covered counts and totals, and not names.
+
+## Recognizing a router's reply
+
+A load balancer's `200 {"status": "maintenance"}` decoded to a payout whose fields were all null, and the SDK reported success.
+Its 403 page counted as `not_committed`, although the request might have passed.
+
+| Option | Result |
+|---|---|
+| Check the reply's shape | Not enough for errors and reads: a cache can return a real router's reply to another request. |
+| Echo `X-Request-Id` | Rejected. Load balancers echo that header themselves. |
+| **Echo a random ID under another header name** | Chosen. A submission's reply must also name the payout's own key, account, amount and commit, and that alone suffices. |
+
+## Choosing a router
+
+The SDK kept one current router, moved on after any refusal, and returned to the first after 60 s. With a hung first router, every
+write stalled for its timeout once a minute, and after each refused read. Now a router that did not answer is probed in the
+background, and refusals are remembered separately for reads and writes.
+
+`getToken` could merge tokens locally, but the SDK would then need a second copy of the token's format. It asks a router.
