@@ -3,6 +3,7 @@ package dev.payoutdb.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
+import dev.payoutdb.client.model.Health;
 import dev.payoutdb.client.model.OperatorAction;
 import dev.payoutdb.client.model.OutboxState;
 import dev.payoutdb.client.model.Outcome;
@@ -40,6 +41,12 @@ public final class OperatorClient {
 
     OperatorClient(RequestExecutor executor) {
         this.executor = executor;
+    }
+
+    /** Returns the answering router's assessment of the cluster, also while shards are unavailable. */
+    public Health getHealth() {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, "/v1/health", null), new SessionTokens(), Health.class);
     }
 
     /** Returns the shards as the router last heard of them, also while they are unavailable. */

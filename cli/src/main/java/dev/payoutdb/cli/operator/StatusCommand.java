@@ -8,6 +8,7 @@ import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.model.Health;
 import dev.payoutdb.client.model.Shard;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,43 +37,80 @@ public final class StatusCommand extends OperatorCommand {
     @Option(names = "--nodes", description = "List every node too.")
     private boolean showNodes;
 
+    @Option(names = "--processes", description = "List every process and its version too.")
+    private boolean showProcesses;
+
+    @Option(names = "--strict", description = "Exit with 4 for a warning too.")
+    private boolean strict;
+
     @Override
     protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) throws InterruptedException {
         checkUsage(intervalSeconds >= 1, "--interval must be at least 1");
         if (!watch) {
-            StatusReport report = StatusReport.create(operator.listShards());
-            printReport(report, terminal);
-            return report.problems().isEmpty() ? ExitCodes.OK : ExitCodes.ATTENTION;
+            Health health = operator.getHealth();
+            printHealth(health, terminal);
+            boolean acceptable =
+                    health.status().equals("ok") || (health.status().equals("warning") && !strict);
+            return acceptable ? ExitCodes.OK : ExitCodes.ATTENTION;
         }
         while (!terminal.isOutputClosed()) {
-            StatusReport report;
-            try {
-                report = StatusReport.create(operator.listShards());
-            } catch (PayoutdbException.UnavailableException error) {
-                report = new StatusReport(List.of("No router answers: " + error.getMessage()), List.of(), List.of());
-            }
+            Health health = readHealthOrFailure(operator);
             if (!json) {
                 if (Terminal.isInteractive()) {
                     terminal.clearScreen();
                 }
                 terminal.printLine(Text.formatTime(Instant.now()));
             }
-            printReport(report, terminal);
+            printHealth(health, terminal);
             Thread.sleep(Duration.ofSeconds(intervalSeconds));
         }
         return ExitCodes.OK;
     }
 
-    private void printReport(StatusReport report, Terminal terminal) {
+    private static Health readHealthOrFailure(OperatorClient operator) {
+        try {
+            return operator.getHealth();
+        } catch (PayoutdbException.UnavailableException error) {
+            Health.Condition failure = new Health.Condition(
+                    "no_router", "critical", List.of(), "No router answers", String.valueOf(error.getMessage()), "");
+            return new Health(
+                    "critical",
+                    "",
+                    List.of(failure),
+                    new Health.Owed(null, "Unknown.", List.of(), List.of()),
+                    List.of(),
+                    List.of());
+        }
+    }
+
+    private void printHealth(Health health, Terminal terminal) {
+        StatusReport report = StatusReport.create(health);
         if (json) {
             terminal.printJson(report);
             return;
         }
         report.problems().forEach(problem -> terminal.printLine("PROBLEM  " + problem));
         report.warnings().forEach(warning -> terminal.printLine("WARNING  " + warning));
-        if (report.problems().isEmpty()) {
+        if (health.status().equals("ok")) {
             terminal.printLine("OK       Every shard is serving and paying.");
         }
+        report.notes().forEach(note -> terminal.printLine("NOTE     " + note));
+        terminal.printLine("OWED     " + health.owed().summary());
+        printShards(health.shards(), terminal);
+        if (showProcesses) {
+            Table processes = new Table("PROCESS", "KIND", "SITE", "VERSION");
+            health.processes()
+                    .forEach(process -> processes.addRow(
+                            process.name(),
+                            process.kind(),
+                            process.site(),
+                            process.reachable() ? process.version() : "unreachable"));
+            terminal.printLine("");
+            terminal.printTable(processes);
+        }
+    }
+
+    private void printShards(List<Shard> shardList, Terminal terminal) {
         Table shards = new Table(
                 ">SHARD",
                 "STATE",
@@ -86,14 +124,16 @@ public final class StatusCommand extends OperatorCommand {
                 ">UNCERTAIN",
                 ">UNRESOLVED");
         Table nodes = new Table(">SHARD", "NODE", "SITE", "ROLE", ">EPOCH", ">POSITION", ">STALENESS MS");
-        for (Shard shard : report.shards()) {
+        for (Shard shard : shardList) {
             shards.addRow(
                     shard.shard(),
                     shard.state() + (Boolean.TRUE.equals(shard.outboxPaused()) ? ", paused" : ""),
                     shard.epoch(),
                     describeNode(shard, shard.primary()),
                     describeNode(shard, shard.standby()),
-                    Text.formatCount(StatusReport.getStandbyLagMs(shard)),
+                    Text.formatCount(shard.findNode(shard.standby())
+                            .map(Shard.Node::stalenessMs)
+                            .orElse(null)),
                     Text.formatCount(shard.payoutsAtRisk()),
                     Text.formatCount(shard.payoutCount()),
                     Text.formatCount(shard.pendingCount()),

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What one process has to tell an operator. Routers collect it once a second, and it reaches {@code status}, the
+ * What one process has to tell an operator. Routers collect it every 2 s and on request, and it reaches {@code status}, the
  * console and the alerts. A condition is identified by its code and its subject. See {@code health.proto}.
  */
 public final class Conditions {

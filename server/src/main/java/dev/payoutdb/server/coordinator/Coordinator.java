@@ -7,8 +7,11 @@ import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.server.health.ConditionCodes;
 import io.micrometer.core.instrument.Gauge;
 import java.util.HashMap;
 import java.util.Map;
@@ -45,8 +48,22 @@ public final class Coordinator {
     /** Starts to receive requests. It is called on the event loop. */
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
+        environment.conditions().addSource(this::reportLostSites);
         pollSites();
         Gauge.builder("payoutdb.coordinator.lost.sites", () -> lostSiteCount).register(environment.metrics());
+    }
+
+    private void reportLostSites(Conditions.Sink sink) {
+        siteObservations.forEach((site, observation) -> {
+            if (observation.siteRecord().getLost()) {
+                sink.add(
+                        ConditionCodes.SITE_DECLARED_LOST,
+                        Severity.WARNING,
+                        "site " + site,
+                        "The site is declared lost, so one region has the only copy of new payouts.",
+                        "Rebuild the site, and withdraw the declaration: payoutdb site restore");
+            }
+        });
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {

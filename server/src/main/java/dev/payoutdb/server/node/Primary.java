@@ -342,11 +342,25 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setLateReceiptCount(header.getLateReceiptCount())
                 .setOutboxPaused(header.getOutboxPaused())
                 .setPauseVersion(header.getLastPause().getPosition());
+        findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);
         quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));
         context.getProcessNames(ProcessKind.GATEWAY)
                 .forEach(gateway -> status.addGateways(
                         PeerHealth.newBuilder().setName(gateway).setReachable(outbox.isPulling(gateway))));
         return status.build();
+    }
+
+    private Optional<WriteRefusal> findWriteRefusal() {
+        if (quorum.getLinks().stream().filter(WitnessLink::isReachable).count() < 2) {
+            return Optional.of(WriteRefusal.NO_WITNESS_QUORUM);
+        } else if (!commitLog.acceptsWrites() && !commitLog.isOverloaded()) {
+            return Optional.of(WriteRefusal.WITNESSES_FULL);
+        } else if (!isCommitting()) {
+            return Optional.of(WriteRefusal.COMMITS_STALLED);
+        } else if (!state.areClaimsComplete()) {
+            return Optional.of(WriteRefusal.HISTORY_INCOMPLETE);
+        }
+        return commitLog.isOverloaded() ? Optional.of(WriteRefusal.PRIMARY_OVERLOADED) : Optional.empty();
     }
 
     private NodeStatus.ShardState getShardState() {

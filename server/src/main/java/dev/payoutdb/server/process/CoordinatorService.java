@@ -2,11 +2,13 @@ package dev.payoutdb.server.process;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.ZooKeeperConfig;
 import dev.payoutdb.server.coordinator.Coordinator;
 import dev.payoutdb.server.coordinator.zookeeper.EnsembleConfig;
 import dev.payoutdb.server.coordinator.zookeeper.ZooKeeperStore;
+import dev.payoutdb.server.health.ConditionCodes;
 import java.util.Comparator;
 import java.util.List;
 
@@ -18,6 +20,16 @@ final class CoordinatorService implements Service {
     CoordinatorService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
         store = ZooKeeperStore.start(createEnsembleConfig(context, directory));
+        context.conditions().addSource(sink -> {
+            if (!store.isConnected()) {
+                sink.add(
+                        ConditionCodes.COORDINATOR_WITHOUT_QUORUM,
+                        Severity.WARNING,
+                        context.config().name(),
+                        "The coordinator is in no quorum.",
+                        "Check its log, and its links to the other coordinators.");
+            }
+        });
         runtime.start(() -> new Coordinator(runtime.getEnvironment(), store).start());
     }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.health.HealthResponder;
 import dev.payoutdb.server.transport.NettyEventLoop;
 import dev.payoutdb.server.transport.NettyNetwork;
 import dev.payoutdb.server.transport.NettyTransport;
@@ -64,8 +66,13 @@ final class LoopRuntime {
         loop.execute(this::scheduleDelayProbe);
         Address address = context.config().listenAddress();
         if (address != null) {
+            setHealthReceiver(new HealthResponder(network, loop, environment.conditions()));
             network.listen(address);
         }
+    }
+
+    void setHealthReceiver(Network.Receiver receiver) {
+        run(() -> network.setHealthReceiver(receiver));
     }
 
     /** Records how late a timer runs, which shows garbage collection pauses, long tasks and a lack of CPU. */

@@ -1,12 +1,12 @@
 package dev.payoutdb.server.process;
 
+import dev.payoutdb.core.Release;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -17,10 +17,9 @@ final class ProcessMetrics {
 
     private ProcessMetrics() {}
 
-    static void register(MeterRegistry registry, X509Certificate certificate) {
+    static void register(MeterRegistry registry) {
         Runtime jvm = Runtime.getRuntime();
         long startSeconds = Instant.now().getEpochSecond();
-        long expirySeconds = certificate.getNotAfter().toInstant().getEpochSecond();
         Gauge.builder("process.start.time.seconds", () -> startSeconds).register(registry);
         Gauge.builder("process.resident.memory.bytes", ProcessMetrics::readResidentBytes)
                 .register(registry);
@@ -29,7 +28,8 @@ final class ProcessMetrics {
         Gauge.builder("payoutdb.heap.used.bytes", () -> jvm.totalMemory() - jvm.freeMemory())
                 .register(registry);
         Gauge.builder("payoutdb.heap.limit.bytes", jvm::maxMemory).register(registry);
-        Gauge.builder("payoutdb.certificate.expiry.time.seconds", () -> expirySeconds)
+        Gauge.builder("payoutdb.build.info", () -> 1)
+                .tag("version", Release.VERSION)
                 .register(registry);
     }
 

@@ -2,11 +2,14 @@ package dev.payoutdb.server.process;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.ApiConfig;
 import dev.payoutdb.server.router.api.ApiServer;
+import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.security.CredentialFile;
 import dev.payoutdb.server.security.ProcessSecrets;
 import io.vertx.core.Future;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +39,7 @@ final class RouterService implements Service {
     private final List<Router> routers = new ArrayList<>();
     private final ProcessContext context;
     private final ApiServer api;
+    private final Supplier<HealthMonitor> healthMonitor = Suppliers.memoize(this::startHealthMonitor);
 
     RouterService(ProcessContext context) {
         this.context = context;
@@ -76,9 +81,31 @@ final class RouterService implements Service {
         runtime.start(router::start);
         runtimes.add(runtime);
         routers.add(router);
+        HealthMonitor health = healthMonitor.get();
         waitFor(Future.future(listening -> loopContext.runOnContext(_ -> Future.succeededFuture()
-                .compose(_ -> api.listen(runtime.getEnvironment(), router))
+                .compose(_ -> api.listen(runtime.getEnvironment(), router, health))
                 .onComplete(listening))));
+    }
+
+    /** The first loop assesses the cluster for all. */
+    private HealthMonitor startHealthMonitor() {
+        LoopRuntime runtime = runtimes.getFirst();
+        HealthMonitor monitor = runtime.call(
+                () -> new HealthMonitor(runtime.getEnvironment(), routers.getFirst(), formatApiUrl(context.config())));
+        runtime.setHealthReceiver(monitor);
+        monitor.assessPeriodically();
+        return monitor;
+    }
+
+    /** Returns the empty string if the router listens on a wildcard address and has no {@code certificate_hosts}. */
+    private static String formatApiUrl(ProcessConfig config) {
+        Address address = requireNonNull(config.apiAddress());
+        List<String> hosts = address.isWildcard()
+                ? Objects.requireNonNullElse(config.certificateHosts(), List.of())
+                : List.of(address.host());
+        return hosts.isEmpty()
+                ? ""
+                : (address.isLoopback() ? "http://" : "https://") + new Address(hosts.getFirst(), address.port());
     }
 
     private static void waitFor(Future<Void> future) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.process;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.Release;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.ConfigurationException;
@@ -71,7 +72,7 @@ public final class ServerProcess {
                     "%s is in revoked_certificates. Install the secrets that 'payoutdb revoke' issued for %s."
                             .formatted(secrets.getCertificate(), name));
         }
-        ProcessMetrics.register(metrics, certificate);
+        ProcessMetrics.register(metrics);
         new ServerProcess(config, openDataDirectory(dataDirectory, file, config))
                 .startProcess(topologySource, secrets, metrics);
         new TopologyReloader(topologyPath, topologySource, metrics).run();
@@ -108,6 +109,7 @@ public final class ServerProcess {
                 conditions,
                 blockingExecutor,
                 this::haltOnError);
+        CertificateExpiry.registerAll(context);
         try {
             Service service = startService(context);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(service, monitoring), "shutdown"));
@@ -118,7 +120,8 @@ public final class ServerProcess {
             haltOnError(e);
         }
         LOG.info(
-                "Started: cluster_id={} site={} pid={}",
+                "Started: version={} cluster_id={} site={} pid={}",
+                Release.VERSION,
                 topologySource.getFile().clusterId(),
                 config.site(),
                 ProcessHandle.current().pid());

@@ -57,6 +57,7 @@ public final class MessagePolicy {
         List<Party> witnessReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
         List<Party> statusReaders = List.of(Party.ANY_NODE, Party.GATEWAY, Party.ROUTER);
         List<Party> clusterReaders = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.ROUTER);
+        List<Party> healthReporters = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.COORDINATOR);
         return switch (type) {
             case CLAIM_REQUEST, WRITE_REQUEST, READ_REQUEST -> new Rule(Lane.CONTROL, Party.ROUTER, Party.SHARD_NODE);
             case CLAIM_REPLY, WRITE_REPLY, READ_REPLY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.ROUTER);
@@ -95,6 +96,8 @@ public final class MessagePolicy {
 
             case COORDINATOR_REQUEST -> new Rule(Lane.CONTROL, clusterReaders, List.of(Party.COORDINATOR));
             case COORDINATOR_REPLY -> new Rule(Lane.CONTROL, List.of(Party.COORDINATOR), clusterReaders);
+            case HEALTH_QUERY -> new Rule(Lane.CONTROL, List.of(Party.ROUTER), healthReporters);
+            case HEALTH_REPORT -> new Rule(Lane.CONTROL, healthReporters, List.of(Party.ROUTER));
             case MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
         };
     }

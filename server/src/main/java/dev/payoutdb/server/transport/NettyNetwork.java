@@ -56,6 +56,7 @@ public final class NettyNetwork implements Network {
     private final ArrayDeque<Connection> flushQueue = new ArrayDeque<>();
 
     private @Nullable Receiver receiver;
+    private @Nullable Receiver healthReceiver;
     private volatile @Nullable Channel listener;
     private long unsentBytes;
     private int warningCount;
@@ -90,6 +91,11 @@ public final class NettyNetwork implements Network {
     @Override
     public void setReceiver(Receiver receiver) {
         this.receiver = receiver;
+    }
+
+    /** Gives health queries and reports to {@code healthReceiver}, so that no state machine has to handle them. */
+    public void setHealthReceiver(Receiver healthReceiver) {
+        this.healthReceiver = healthReceiver;
     }
 
     @Override
@@ -205,7 +211,7 @@ public final class NettyNetwork implements Network {
     void deliver(String peer, String senderName, Envelope envelope) {
         Topology topology = getTopology();
         ProcessSpec sender = topology.getProcess(senderName);
-        Receiver target = receiver;
+        Receiver target = envelope.hasHealthQuery() || envelope.hasHealthReport() ? healthReceiver : receiver;
         if (!MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)) {
             metrics.recordDrop(DropReason.UNAUTHORIZED);
             logWarning("Dropped an unauthorized message: peer=%s type=%s shard=%s"

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api;
 
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BufferBudget;
 import dev.payoutdb.server.router.api.http.ConnectionGuard;
@@ -71,11 +72,11 @@ public final class ApiServer {
     }
 
     /** Serves connections with {@code router}. Call it on the Vert.x context whose thread runs the environment's loop. */
-    public Future<Void> listen(Environment environment, Router router) {
+    public Future<Void> listen(Environment environment, Router router, HealthMonitor health) {
         ConnectionGuard connections = new ConnectionGuard(environment, connectionCount, maxConnectionCount);
         Dispatcher dispatcher = new Dispatcher(
                 environment,
-                Routes.create(environment, router, incidents, staticFiles),
+                Routes.create(environment, router, health, incidents, staticFiles),
                 authenticator,
                 budget,
                 connections);

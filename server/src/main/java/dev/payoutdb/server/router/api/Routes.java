@@ -8,6 +8,8 @@ import static dev.payoutdb.server.router.api.http.Route.Access.PUBLIC;
 
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.health.HealthEndpoint;
+import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import dev.payoutdb.server.router.api.http.Route;
@@ -39,7 +41,8 @@ final class Routes {
 
     private Routes() {}
 
-    static List<Route> create(Environment environment, Router router, IncidentIndex incidents, StaticFiles files) {
+    static List<Route> create(
+            Environment environment, Router router, HealthMonitor health, IncidentIndex incidents, StaticFiles files) {
         AdminClient client = new AdminClient(environment, router);
         Routes table = new Routes();
         table.addClientRoutes(new ClientEndpoints(environment, router));
@@ -49,6 +52,7 @@ final class Routes {
         table.addExportRoutes(new ExportEndpoints(client, incidents));
         table.addResolutionRoutes(new ResolutionEndpoints(client, router));
         table.addClusterRoutes(new ClusterEndpoints(environment, client));
+        table.addGet("/v1/health", OPERATOR_READ, new HealthEndpoint(environment, health)::getHealth);
         files.getPaths().forEach(path -> table.addGet(path, PUBLIC, files::serve));
         return List.copyOf(table.routes);
     }

@@ -13,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BufferBudget;
 import dev.payoutdb.server.router.api.http.StaticFiles;
@@ -227,9 +228,11 @@ class ApiServerTest {
         Topology topology = new Topology("test", List.of("group"), processes, false, Map.of());
         Environment environment =
                 new Environment("router", loop, new DisconnectedNetwork(), new Random(1), () -> topology, metrics);
+        Router router = new Router(environment);
         ApiServer server = new ApiServer(vertx, new ApiConfig("127.0.0.1", port, tls, file), metrics, HEAP_BYTES);
         Future.<Void>future(listening -> context.runOnContext(
-                        _ -> server.listen(environment, new Router(environment)).onComplete(listening)))
+                        _ -> server.listen(environment, router, new HealthMonitor(environment, router, ""))
+                                .onComplete(listening)))
                 .await();
     }
 

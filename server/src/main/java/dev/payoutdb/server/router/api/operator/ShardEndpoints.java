@@ -20,7 +20,6 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Shows the shards, moves their primaries, and pauses their outboxes. */
 public final class ShardEndpoints {
@@ -48,20 +47,19 @@ public final class ShardEndpoints {
         String nextCursor =
                 endShard == topology.getShardCount() ? null : Cursors.encode(LIST_NAME, Integer.toString(endShard));
         exchange.continueAfter(
-                Future.all(IntStream.range(firstShard, endShard)
-                        .mapToObj(this::readCurrentView)
-                        .toList()),
+                ShardView.readCurrent(router, firstShard, endShard),
                 views -> exchange.replyArray(
                         "data",
-                        views.<ShardView>list(),
+                        views,
                         (json, view) -> view.write(json, topology),
                         json -> json.writeStringField("next_cursor", nextCursor)));
     }
 
     public void getShard(Exchange exchange) {
+        int shard = client.getPathShard(exchange);
         exchange.continueAfter(
-                readCurrentView(client.getPathShard(exchange)),
-                view -> exchange.reply(200, json -> view.write(json, client.getTopology())));
+                ShardView.readCurrent(router, shard, shard + 1),
+                views -> exchange.reply(200, json -> views.getFirst().write(json, client.getTopology())));
     }
 
     public void setOutboxPaused(Exchange exchange, boolean paused) {
@@ -209,12 +207,6 @@ public final class ShardEndpoints {
                         .map(LedgerView::getLedger)
                         .filter(ledger -> ledger.getPromotedAtMs() != 0))
                 .otherwise(Optional.empty());
-    }
-
-    /** A polled status is up to seconds old, and would understate the payouts at risk during a burst. */
-    private Future<ShardView> readCurrentView(int shard) {
-        return Future.future(promise -> router.awaitPrimaryStatus(
-                shard, status -> promise.complete(new ShardView(shard, router.getNodeReports(shard), status))));
     }
 
     private ShardView getView(int shard) {

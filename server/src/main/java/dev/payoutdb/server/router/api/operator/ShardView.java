@@ -11,19 +11,64 @@ import dev.payoutdb.core.proto.PrimaryStatus;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.NodeReport;
+import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.http.JsonValues;
+import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A shard as a router last heard of it from its nodes.
  *
  * @param confirmedStatus the status of a primary that has just confirmed its epoch, which alone supplies state and counts
  */
-record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> confirmedStatus) {
+public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> confirmedStatus) {
+    /** An idle follower proves its freshness once a second, and is polled twice a second. */
+    private static final long MAX_PROOF_AGE_MS = 2_500;
+
+    /** Asks the primaries now. A polled status is up to seconds old, and would understate the payouts at risk. */
+    public static Future<List<ShardView>> readCurrent(Router router, int firstShard, int endShard) {
+        List<Future<ShardView>> views = IntStream.range(firstShard, endShard)
+                .mapToObj(shard -> Future.<ShardView>future(promise -> router.awaitPrimaryStatus(
+                        shard, status -> promise.complete(new ShardView(shard, router.getNodeReports(shard), status)))))
+                .toList();
+        return Future.all(views).map(all -> all.<ShardView>list());
+    }
+
+    /** Returns the confirmed status, or else the last one of the reachable primary, or else an empty one. */
+    public PrimaryStatus getPrimaryStatus() {
+        return getPrimaryNodeStatus().getPrimaryStatus();
+    }
+
+    private NodeStatus getPrimaryNodeStatus() {
+        return confirmedStatus
+                .or(() -> findPrimary().map(ShardView::getStatus))
+                .orElse(NodeStatus.getDefaultInstance());
+    }
+
+    public boolean hasCandidate() {
+        return nodes.stream().anyMatch(ShardView::isCandidate);
+    }
+
+    private static boolean isCandidate(NodeReport node) {
+        return node.reachable() && getStatus(node).getRole() == NodeStatus.Role.CANDIDATE;
+    }
+
+    /** Returns whether the primary has just answered a follower, long after its last answer to this router. */
+    public boolean isPrimaryHeardByFollower() {
+        return nodes.stream()
+                .filter(node -> node.reachable() && getStatus(node).hasStalenessMs())
+                .filter(node -> getStatus(node).getStalenessMs() + node.statusAgeMs() <= MAX_PROOF_AGE_MS)
+                .map(follower -> getStatus(follower).getPrimary())
+                .flatMap(name ->
+                        nodes.stream().filter(node -> node.process().name().equals(name)))
+                .anyMatch(primary -> primary.status() == null || primary.statusAgeMs() > 2 * MAX_PROOF_AGE_MS);
+    }
+
     /** Returns the newest epoch whose primary any node has reported. */
     long getEpoch() {
         return nodes.stream()
@@ -33,16 +78,18 @@ record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> confirm
     }
 
     /** Returns the primary of {@link #getEpoch}, if it is reachable. */
-    Optional<NodeReport> findPrimary() {
+    public Optional<NodeReport> findPrimary() {
         return nodes.stream().filter(node -> getRole(node).equals("primary")).findFirst();
     }
 
-    /** Returns the reachable standby, or else the reachable follower that is furthest ahead. */
+    /** Returns the reachable standby if it has caught up since it started, or else the reachable follower that is furthest ahead. */
     Optional<NodeReport> findFailoverTarget() {
         return nodes.stream()
                 .filter(node -> node.reachable() && !getRole(node).equals("primary"))
-                .max(Comparator.comparing((NodeReport node) -> getRole(node).equals("standby"))
-                        .thenComparing(compareProgress()));
+                .max(Comparator.comparing((NodeReport node) -> getRole(node).equals("standby")
+                                && getStatus(node).hasStalenessMs())
+                        .thenComparing(compareProgress())
+                        .thenComparing(node -> getRole(node).equals("standby")));
     }
 
     /** Returns the reachable node that is furthest ahead. Without witnesses, promoting any other would lose more. */
@@ -75,11 +122,10 @@ record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> confirm
         return Objects.requireNonNullElse(node.status(), NodeStatus.getDefaultInstance());
     }
 
-    void write(JsonGenerator json, Topology topology) throws IOException {
+    public void write(JsonGenerator json, Topology topology) throws IOException {
         Optional<NodeReport> primary = findPrimary();
         boolean known = confirmedStatus.isPresent();
-        NodeStatus primaryNode =
-                confirmedStatus.or(() -> primary.map(ShardView::getStatus)).orElse(NodeStatus.getDefaultInstance());
+        NodeStatus primaryNode = getPrimaryNodeStatus();
         PrimaryStatus status = primaryNode.getPrimaryStatus();
         json.writeStartObject();
         json.writeNumberField("shard", shard);
@@ -118,7 +164,7 @@ record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> confirm
         json.writeStartObject();
         json.writeStringField("name", node.process().name());
         json.writeStringField("role", getRole(node));
-        json.writeBooleanField("candidate", node.reachable() && status.getRole() == NodeStatus.Role.CANDIDATE);
+        json.writeBooleanField("candidate", isCandidate(node));
         json.writeStringField("site", node.process().site());
         writeOptionalNumber(json, "epoch", known, status.getEpoch());
         writeOptionalNumber(json, "applied_position", known, status.getApplied().getPosition());

@@ -1,0 +1,77 @@
+package dev.payoutdb.server.health;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Release;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.HealthQuery;
+import dev.payoutdb.core.proto.HealthReport;
+import dev.payoutdb.core.proto.RelayedReport;
+import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.runtime.Network;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Answers routers' health queries, for every kind of process alike. */
+public final class HealthResponder implements Network.Receiver {
+    private static final long RELAY_RETENTION_MS = 60_000;
+
+    private record RouterReport(HealthReport report, long receivedAtMs) {}
+
+    private final Network network;
+    private final EventLoop loop;
+    private final Conditions conditions;
+    private final Map<String, RouterReport> routerReports = new TreeMap<>();
+    private Map<String, String> hashedProperties = Map.of();
+    private long propertiesHash;
+
+    public HealthResponder(Network network, EventLoop loop, Conditions conditions) {
+        this.network = network;
+        this.loop = loop;
+        this.conditions = conditions;
+    }
+
+    @Override
+    public void receive(String peer, Envelope envelope) {
+        HealthReport.Builder report = answerQuery(peer, envelope.getHealthQuery());
+        network.send(peer, Protos.createReply(envelope).setHealthReport(report).build());
+    }
+
+    private HealthReport.Builder answerQuery(String peer, HealthQuery query) {
+        updatePropertiesHash();
+        HealthReport.Builder report = HealthReport.newBuilder()
+                .addAllConditions(conditions.collect())
+                .setVersion(Release.VERSION)
+                .setPropertiesHash(propertiesHash);
+        if (query.getKnownPropertiesHash() != propertiesHash) {
+            report.putAllProperties(hashedProperties);
+        }
+        if (query.hasRouterReport()) {
+            relayReports(peer.replaceFirst("#.*", ""), query.getRouterReport(), report);
+        }
+        return report;
+    }
+
+    private void updatePropertiesHash() {
+        Map<String, String> properties = conditions.getProperties();
+        if (!properties.equals(hashedProperties)) {
+            Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+            new TreeMap<>(properties).forEach((name, value) -> hasher.putUnencodedChars(name + '\0' + value + '\0'));
+            hashedProperties = properties;
+            propertiesHash = hasher.hash().asLong();
+        }
+    }
+
+    private void relayReports(String askingRouter, HealthReport askingReport, HealthReport.Builder reply) {
+        long nowMs = loop.monotonicMillis();
+        routerReports.remove(askingRouter);
+        routerReports.values().removeIf(stored -> nowMs - stored.receivedAtMs() > RELAY_RETENTION_MS);
+        routerReports.forEach((router, stored) -> reply.addRelayed(RelayedReport.newBuilder()
+                .setRouter(router)
+                .setReport(stored.report())
+                .setAgeMs(nowMs - stored.receivedAtMs())));
+        routerReports.put(askingRouter, new RouterReport(askingReport, nowMs));
+    }
+}

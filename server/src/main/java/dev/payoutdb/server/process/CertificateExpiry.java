@@ -1,0 +1,76 @@
+package dev.payoutdb.server.process;
+
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.security.ProcessSecrets;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Reports the expiry of a certificate that a process has loaded, as a gauge and as a condition. */
+record CertificateExpiry(String processName, String purpose, Instant expiry, InstantSource clock)
+        implements Conditions.Source {
+    private static final Duration WARNING_PERIOD = Duration.ofDays(21);
+    private static final Duration CRITICAL_PERIOD = Duration.ofDays(3);
+
+    /** Covers the transport certificate, its authority and, if the process serves HTTPS, that certificate. */
+    static void registerAll(ProcessContext context) {
+        ProcessSecrets secrets = context.secrets();
+        register(context, "transport", readExpiries(secrets.getCertificate()).getFirst());
+        register(context, "authority", Collections.max(readExpiries(secrets.getAuthorityCertificate())));
+        if (Stream.of(context.config().apiAddress(), context.config().monitoringAddress())
+                .anyMatch(address -> address != null && !address.isLoopback())) {
+            register(context, "https", Collections.min(readExpiries(secrets.getHttpsCertificate())));
+        }
+    }
+
+    private static void register(ProcessContext context, String purpose, Instant expiry) {
+        Gauge.builder("payoutdb.certificate.expiry.time.seconds", expiry::getEpochSecond)
+                .description("When a certificate that the process has loaded expires, in Unix time.")
+                .tag("purpose", purpose)
+                .register(context.metrics());
+        context.conditions()
+                .addSource(new CertificateExpiry(context.config().name(), purpose, expiry, InstantSource.system()));
+    }
+
+    private static List<Instant> readExpiries(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                    .map(certificate ->
+                            ((X509Certificate) certificate).getNotAfter().toInstant())
+                    .toList();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigurationException("Cannot read the certificate %s: %s".formatted(file, e), e);
+        }
+    }
+
+    @Override
+    public void reportConditions(Conditions.Sink sink) {
+        Duration remaining = Duration.between(clock.instant(), expiry);
+        if (remaining.compareTo(WARNING_PERIOD) < 0) {
+            sink.add(
+                    purpose + "_certificate_expiry",
+                    remaining.compareTo(CRITICAL_PERIOD) < 0 ? Severity.CRITICAL : Severity.WARNING,
+                    processName,
+                    (remaining.isNegative()
+                                    ? "Its %s certificate expired on %s, so new connections fail."
+                                    : "Its %s certificate expires on %s.")
+                            .formatted(purpose, LocalDate.ofInstant(expiry, ZoneOffset.UTC)),
+                    "Renew the certificate, and restart the process.");
+        }
+    }
+}

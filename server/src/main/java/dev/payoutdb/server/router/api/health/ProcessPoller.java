@@ -1,0 +1,156 @@
+package dev.payoutdb.server.router.api.health;
+
+import dev.payoutdb.core.Release;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.HealthQuery;
+import dev.payoutdb.core.proto.HealthReport;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the health report of every process, with one message each way for each. */
+final class ProcessPoller {
+    private static final long REPLY_TIMEOUT_MS = 1_500;
+    /** How long a round waits for a process that missed an earlier round. It exceeds the round trip between sites. */
+    private static final long SILENT_PROCESS_TIMEOUT_MS = 200;
+    /** Another router is unreachable once its newest relayed report is older than this. */
+    private static final long MAX_RELAYED_AGE_MS = 7_000;
+
+    private static final class Peer {
+        @Nullable
+        HealthReport report;
+
+        long reportedAtMs = Long.MIN_VALUE;
+        boolean silent;
+    }
+
+    /** One query to every process. {@code pending} has those whose reply is still awaited. */
+    private record Round(long requestId, Set<String> pending, Promise<List<ProcessView>> result) {}
+
+    private final Environment environment;
+    private final String apiUrl;
+    private final Map<String, Peer> peers = new HashMap<>();
+    private @Nullable Round currentRound;
+    private long nextRequestId;
+
+    ProcessPoller(Environment environment, String apiUrl) {
+        this.apiUrl = apiUrl;
+        this.environment = environment;
+        this.nextRequestId = environment.createRandomId();
+    }
+
+    /** Asks every process now. The previous call must have completed. */
+    Future<List<ProcessView>> pollProcesses() {
+        Round round = new Round(nextRequestId++, new HashSet<>(), Promise.promise());
+        currentRound = round;
+        peers.keySet()
+                .removeIf(name -> environment.getTopology().findProcess(name).isEmpty());
+        HealthReport ownReport = HealthReport.newBuilder()
+                .addAllConditions(environment.conditions().collect())
+                .putAllProperties(environment.conditions().getProperties())
+                .setVersion(Release.VERSION)
+                .setApiUrl(apiUrl)
+                .build();
+        long sentAtMs = environment.loop().monotonicMillis();
+        storeReport(environment.processName(), ownReport, sentAtMs);
+        listProcesses().filter(process -> process.kind() != ProcessKind.ROUTER).forEach(process -> {
+            round.pending().add(process.name());
+            sendQuery(process, round.requestId(), ownReport);
+        });
+        environment
+                .loop()
+                .schedule(SILENT_PROCESS_TIMEOUT_MS, () -> removePending(round, name -> getPeer(name).silent));
+        environment.loop().schedule(REPLY_TIMEOUT_MS, () -> {
+            round.pending().stream().map(this::getPeer).forEach(peer -> peer.silent = peer.reportedAtMs <= sentAtMs);
+            removePending(round, _ -> true);
+        });
+        return round.result().future();
+    }
+
+    private void sendQuery(ProcessSpec process, long requestId, HealthReport ownReport) {
+        HealthReport known = getPeer(process.name()).report;
+        HealthQuery.Builder query =
+                HealthQuery.newBuilder().setKnownPropertiesHash(known == null ? 0 : known.getPropertiesHash());
+        // Every site has these two kinds, and their number does not grow with the shards.
+        if (process.kind() == ProcessKind.COORDINATOR || process.kind() == ProcessKind.GATEWAY) {
+            query.setRouterReport(ownReport);
+        }
+        environment
+                .network()
+                .send(
+                        process.name(),
+                        Envelope.newBuilder()
+                                .setRequestId(requestId)
+                                .setHealthQuery(query)
+                                .build());
+    }
+
+    void receiveReport(String name, Envelope envelope) {
+        long nowMs = environment.loop().monotonicMillis();
+        HealthReport received = envelope.getHealthReport();
+        HealthReport known = getPeer(name).report;
+        // A builder shares the map of the message that it was made from, so unchanged properties are not copied.
+        HealthReport.Builder report = known != null && known.getPropertiesHash() == received.getPropertiesHash()
+                ? known.toBuilder()
+                        .clearConditions()
+                        .addAllConditions(received.getConditionsList())
+                        .setVersion(received.getVersion())
+                : received.toBuilder().clearRelayed();
+        storeReport(name, report.build(), nowMs);
+        received.getRelayedList()
+                .forEach(relayed -> storeReport(relayed.getRouter(), relayed.getReport(), nowMs - relayed.getAgeMs()));
+        Round round = currentRound;
+        if (round != null && round.requestId() == envelope.getRequestId()) {
+            round.pending().remove(name);
+            completeIfAnswered(round);
+        }
+    }
+
+    private void storeReport(String name, HealthReport report, long reportedAtMs) {
+        Peer peer = getPeer(name);
+        if (reportedAtMs >= peer.reportedAtMs) {
+            peer.report = report;
+            peer.reportedAtMs = reportedAtMs;
+            peer.silent = false;
+        }
+    }
+
+    private void removePending(Round round, Predicate<String> filter) {
+        round.pending().removeIf(filter);
+        completeIfAnswered(round);
+    }
+
+    private void completeIfAnswered(Round round) {
+        if (round.pending().isEmpty() && !round.result().future().isComplete()) {
+            round.result().complete(listProcesses().map(this::createView).toList());
+        }
+    }
+
+    private ProcessView createView(ProcessSpec process) {
+        Peer peer = getPeer(process.name());
+        boolean current =
+                !peer.silent && peer.reportedAtMs >= environment.loop().monotonicMillis() - MAX_RELAYED_AGE_MS;
+        return new ProcessView(process, Optional.ofNullable(current ? peer.report : null));
+    }
+
+    private Peer getPeer(String name) {
+        return peers.computeIfAbsent(name, _ -> new Peer());
+    }
+
+    private Stream<ProcessSpec> listProcesses() {
+        return Arrays.stream(ProcessKind.values())
+                .flatMap(kind -> environment.getTopology().getProcesses(kind).stream());
+    }
+}

@@ -1,0 +1,31 @@
+package dev.payoutdb.server.router.api.health;
+
+import dev.payoutdb.core.proto.Condition;
+import dev.payoutdb.core.proto.HealthReport;
+import dev.payoutdb.core.topology.ProcessSpec;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A process as a router sees it.
+ *
+ * @param report empty if the process does not answer
+ */
+record ProcessView(ProcessSpec process, Optional<HealthReport> report) {
+    String getName() {
+        return process.name();
+    }
+
+    boolean isReachable() {
+        return report.isPresent();
+    }
+
+    List<Condition> getConditions() {
+        return report.map(HealthReport::getConditionsList).orElse(List.of());
+    }
+
+    boolean hasCondition(String code) {
+        return getConditions().stream()
+                .anyMatch(condition -> condition.getCode().equals(code));
+    }
+}
