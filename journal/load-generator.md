@@ -40,3 +40,17 @@ of connections, which all closed 45 s later as idle. Netty's `SimpleChannelPool`
 a long run of them loses the acquisition, by the code through a stack overflow that it catches. `ConnectionPoolTest`
 reproduces it with 4,000 connections, and the pool now skips them in a loop. A dead router closes as many at once, so this
 may also have been the generator that never ended [on separate machines](separate-machines.md).
+
+## A stuck shard must not stop the others
+
+A router holds a write for a stuck shard for 10 s. Such writes took every pooled connection, and their retries then reached the
+limit of requests in flight, so a fault of one shard was reported as an outage of all. This was found by reading.
+
+| Option | Result |
+|---|---|
+| No limit on connections | Not built: 10 s of a stuck shard's traffic are sockets at the router, whose own limit then refuses other clients. |
+| A pool for each shard | Not built: a write also waits for the shard of its key's claim, so every pool would still fill. |
+| **A dynamic threshold** | A request counts against each shard that it needs, and a shard may hold three times the free permits. |
+
+One stuck shard now takes three quarters of the connections, and `k` stuck shards leave about `1 / (3k + 1)` free. A batch still
+waits for its slowest shard, because the router answers it as a whole.

@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.load;
 
+import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
 import dev.payoutdb.testbed.history.ApiModel.Request;
 import dev.payoutdb.testbed.history.History;
@@ -8,12 +9,14 @@ import dev.payoutdb.testbed.history.Observation;
 import dev.payoutdb.testbed.history.Promise;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Starts one worker's share of a load on schedule, whether or not earlier requests have been answered. */
 final class LoadDriver {
@@ -23,7 +26,7 @@ final class LoadDriver {
     /** A stream of arrivals that is behind schedule yields after this time, so that replies and other streams run. */
     private static final long MAX_TURN_MICROS = 2000;
 
-    private static final int MAX_IN_FLIGHT_PER_KIND = 10_000;
+    private static final int MAX_IN_FLIGHT_PER_KIND = 16_000;
     private static final AtomicLong NEXT_SESSION_ID = new AtomicLong(System.currentTimeMillis() << 20);
 
     private final Traffic traffic;
@@ -34,11 +37,12 @@ final class LoadDriver {
     private final double recordedFraction;
     private final Deque<Session> idleSessions = new ArrayDeque<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final ShardQuota writeQuota;
+    private final ShardQuota readQuota;
     private long endMicros;
     private boolean ended;
     private boolean newPayoutsOnly;
-    private int writesInFlight;
-    private int readsInFlight;
+    private int inFlightCount;
 
     LoadDriver(Traffic traffic) {
         this.traffic = traffic;
@@ -47,6 +51,9 @@ final class LoadDriver {
         this.statistics = traffic.statistics();
         this.selector = new TargetSelector(traffic);
         this.recordedFraction = computeRecordedFraction(profile);
+        int shardCount = traffic.observer().getShardMap().shardCount();
+        this.writeQuota = new ShardQuota(shardCount, MAX_IN_FLIGHT_PER_KIND);
+        this.readQuota = new ShardQuota(shardCount, MAX_IN_FLIGHT_PER_KIND);
     }
 
     /** Spreads the history's capacity over the whole duration, and leaves a margin for other loads. */
@@ -124,10 +131,6 @@ final class LoadDriver {
     private void submitPayouts(long scheduledMicros, boolean batch) {
         int count = batch ? profile.batchSize : 1;
         statistics.addCount(Metric.PAYOUTS_OFFERED, count);
-        if (!hasCapacity(writesInFlight)) {
-            statistics.addCount(Metric.PAYOUTS_FAILED, count);
-            return;
-        }
         int firstIndex = history.addPayouts(
                 IntStream.generate(selector::pickPaidAccount).limit(count).toArray());
         submit(
@@ -142,7 +145,7 @@ final class LoadDriver {
 
     /** Resends recent payouts, also ones whose first request is still in flight. */
     private void submitReplays(boolean batch) {
-        if (!newPayoutsOnly && history.getPayoutCount() > 0 && hasCapacity(writesInFlight)) {
+        if (!newPayoutsOnly && history.getPayoutCount() > 0) {
             int[] indexes = IntStream.generate(selector::pickRecentPayout)
                     .limit(batch ? profile.batchSize : 1)
                     .distinct()
@@ -160,7 +163,11 @@ final class LoadDriver {
 
     private void submit(
             int[] indexes, boolean batch, BiConsumer<Integer, Long> onAcknowledged, IntConsumer onFinished) {
-        writesInFlight++;
+        List<Integer> shards = traffic.getPayoutShards(IntStream.of(indexes));
+        if (!beginOperation(writeQuota, shards)) {
+            onFinished.accept(indexes.length);
+            return;
+        }
         Session session = acquireSession();
         new WriteOperation(traffic, session, indexes, batch, new WriteOperation.Listener() {
                     @Override
@@ -171,8 +178,8 @@ final class LoadDriver {
                     @Override
                     public void onFinished(int failedCount) {
                         onFinished.accept(failedCount);
-                        writesInFlight--;
                         releaseSession(session);
+                        endOperation(writeQuota, shards);
                     }
                 })
                 .sendAttempt();
@@ -181,7 +188,7 @@ final class LoadDriver {
     /** Reuses an acknowledged key with another amount or another account. */
     private void submitConflict() {
         int index = history.getPayoutCount() == 0 ? -1 : selector.pickRecentPayout();
-        if (index < 0 || !history.isAcknowledged(index) || !hasCapacity(writesInFlight)) {
+        if (index < 0 || !history.isAcknowledged(index)) {
             return;
         }
         Request original = history.getRequest(index);
@@ -193,21 +200,30 @@ final class LoadDriver {
                 original.currency(),
                 original.destination(),
                 original.reference());
-        writesInFlight++;
-        traffic.worker().getWriteClient().send(traffic.pickRouterOffset(), "/v1/payouts", null, request, reply -> {
-            if (reply.isSuccess()) {
-                history.recordViolation(
-                        Promise.P1,
-                        "an acknowledged key was accepted with other content",
-                        request + " gave " + reply.parseBody(Payout.class));
-            } else if ("idempotency_conflict".equals(reply.parseProblem().code())) {
-                statistics.addCount(Metric.CONFLICTS, 1);
-            } else {
-                traffic.recordProblem(reply.parseProblem(), "conflicting write of " + request.idempotencyKey());
-            }
-            writesInFlight--;
-            checkDrained();
-        });
+        ShardMap shardMap = traffic.observer().getShardMap();
+        List<Integer> shards = Stream.of(
+                        shardMap.getClaimShard(request.idempotencyKey()), shardMap.getAccountShard(request.accountId()))
+                .distinct()
+                .toList();
+        if (!beginOperation(writeQuota, shards)) {
+            return;
+        }
+        traffic.worker()
+                .getWriteClient()
+                .send(traffic.pickRouterOffset(), shards, "/v1/payouts", null, request, reply -> {
+                    if (reply.isSuccess()) {
+                        history.recordViolation(
+                                Promise.P1,
+                                "an acknowledged key was accepted with other content",
+                                request + " gave " + reply.parseBody(Payout.class));
+                    } else if ("idempotency_conflict"
+                            .equals(reply.parseProblem().code())) {
+                        statistics.addCount(Metric.CONFLICTS, 1);
+                    } else {
+                        traffic.recordProblem(reply.parseProblem(), "conflicting write of " + request.idempotencyKey());
+                    }
+                    endOperation(writeQuota, shards);
+                });
     }
 
     private void sendRead(long scheduledMicros) {
@@ -215,25 +231,35 @@ final class LoadDriver {
             return;
         }
         statistics.addCount(Metric.READS_OFFERED, 1);
-        if (hasCapacity(readsInFlight)) {
-            readsInFlight++;
-            Session session = traffic.random().nextDouble() < profile.tokenFraction
-                    ? acquireSession()
-                    : createSession(Observation.NO_SESSION);
-            new ReadOperation(traffic, session, selector.pickQuery(session), scheduledMicros, () -> {
-                        readsInFlight--;
+        Session session = traffic.random().nextDouble() < profile.tokenFraction
+                ? acquireSession()
+                : createSession(Observation.NO_SESSION);
+        ReadOperation.Query query = selector.pickQuery(session);
+        List<Integer> shards = query.getShards(traffic);
+        if (beginOperation(readQuota, shards)) {
+            new ReadOperation(traffic, session, query, shards, scheduledMicros, () -> {
                         releaseSession(session);
+                        endOperation(readQuota, shards);
                     })
                     .sendAttempt();
         }
     }
 
-    private boolean hasCapacity(int inFlightCount) {
-        if (inFlightCount >= MAX_IN_FLIGHT_PER_KIND) {
+    /** Returns false, and counts the request as dropped, if one of {@code shards} has too many in flight. */
+    private boolean beginOperation(ShardQuota quota, List<Integer> shards) {
+        if (quota.findExhaustedShard(shards).isPresent()) {
             statistics.addCount(Metric.REQUESTS_DROPPED, 1);
             return false;
         }
+        quota.acquirePermit(shards);
+        inFlightCount++;
         return true;
+    }
+
+    private void endOperation(ShardQuota quota, List<Integer> shards) {
+        quota.releasePermit(shards);
+        inFlightCount--;
+        checkDrained();
     }
 
     /** Takes the session that finished last, so that a read follows its session's write as closely as possible. */
@@ -250,11 +276,10 @@ final class LoadDriver {
         if (session.isReusable()) {
             idleSessions.addLast(session);
         }
-        checkDrained();
     }
 
     private void checkDrained() {
-        if (ended && writesInFlight + readsInFlight == 0) {
+        if (ended && inFlightCount == 0) {
             drained.complete(null);
         }
     }

@@ -73,7 +73,10 @@ public final class LoadGenerator implements AutoCloseable {
                 Objects.hash(history.getKeySpace().seed(), history.getKeySpace().idOffset(), history.getPayoutCount()));
         for (int index = 0; index < options.threadCount(); index++) {
             workers.add(new Worker(
-                    endpoints, options.connectionCount() / options.threadCount(), failure::completeExceptionally));
+                    endpoints,
+                    observer.getShardMap().shardCount(),
+                    options.connectionCount() / options.threadCount(),
+                    failure::completeExceptionally));
         }
         var _ = scheduler.scheduleWithFixedDelay(this::pollCluster, 0, 250, TimeUnit.MILLISECONDS);
     }

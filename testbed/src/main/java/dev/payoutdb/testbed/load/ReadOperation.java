@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one read, counts its answer, and records it in the history if its session is recorded. */
@@ -32,6 +33,7 @@ final class ReadOperation {
     private final History history;
     private final Session session;
     private final Query query;
+    private final List<Integer> shards;
     private final long scheduledMicros;
     private final Runnable onFinished;
     private int attemptCount;
@@ -42,13 +44,32 @@ final class ReadOperation {
      * @param subjects payout indexes for a key or a lookup, and otherwise one account
      * @param budgetMs the {@code max_staleness_ms} to send, or {@link Observation#NO_BUDGET}
      */
-    record Query(ReadKind kind, List<Integer> subjects, long budgetMs, boolean accountHint) {}
+    record Query(ReadKind kind, List<Integer> subjects, long budgetMs, boolean accountHint) {
+        List<Integer> getShards(Traffic traffic) {
+            int subject = subjects.getFirst();
+            return switch (kind) {
+                case ACCOUNT, LIST -> List.of(traffic.getAccountShard(subject));
+                case KEY ->
+                    accountHint
+                            ? List.of(traffic.getAccountShard(traffic.history().getAccount(subject)))
+                            : traffic.getPayoutShards(IntStream.of(subject));
+                case LOOKUP -> traffic.getPayoutShards(subjects.stream().mapToInt(Integer::intValue));
+            };
+        }
+    }
 
-    ReadOperation(Traffic traffic, Session session, Query query, long scheduledMicros, Runnable onFinished) {
+    ReadOperation(
+            Traffic traffic,
+            Session session,
+            Query query,
+            List<Integer> shards,
+            long scheduledMicros,
+            Runnable onFinished) {
         this.traffic = traffic;
         this.history = traffic.history();
         this.session = session;
         this.query = query;
+        this.shards = shards;
         this.scheduledMicros = scheduledMicros;
         this.onFinished = onFinished;
     }
@@ -67,6 +88,7 @@ final class ReadOperation {
                 .getReadClient()
                 .send(
                         traffic.pickRouterOffset(),
+                        shards,
                         formatUri(),
                         session.getToken(),
                         body,

@@ -18,13 +18,22 @@ final class RouterClient {
     private static final byte[] NO_BODY = new byte[0];
 
     private final List<ConnectionPool> pools;
+    private final List<ShardBulkhead> bulkheads;
     private final List<String> commonHeaders;
     private final long[] failureNanos;
 
     RouterClient(
-            Worker worker, ClusterEndpoints endpoints, SslContext sslContext, int maxConnections, Duration timeout) {
+            Worker worker,
+            ClusterEndpoints endpoints,
+            SslContext sslContext,
+            int shardCount,
+            int maxConnections,
+            Duration timeout) {
         this.pools = endpoints.apiUrls().stream()
                 .map(url -> new ConnectionPool(worker, url, sslContext, maxConnections, timeout))
+                .toList();
+        this.bulkheads = pools.stream()
+                .map(_ -> new ShardBulkhead(worker, shardCount, maxConnections))
                 .toList();
         this.commonHeaders = endpoints.apiUrls().stream()
                 .map(url ->
@@ -34,20 +43,31 @@ final class RouterClient {
         Arrays.fill(failureNanos, System.nanoTime() - AVOIDANCE_NANOS);
     }
 
-    /** Sends a GET, or a POST of {@code body}, to the first router from {@code routerOffset} that has not just failed. */
-    void send(int routerOffset, String uri, @Nullable String token, @Nullable Object body, Consumer<Reply> callback) {
+    /**
+     * Sends a GET, or a POST of {@code body}, to the first router from {@code routerOffset} that has not just failed.
+     *
+     * @param shards the distinct shards for which the reply waits
+     */
+    void send(
+            int routerOffset,
+            List<Integer> shards,
+            String uri,
+            @Nullable String token,
+            @Nullable Object body,
+            Consumer<Reply> callback) {
         int routerIndex = selectRouter(routerOffset);
         byte[] bodyBytes = body == null ? NO_BODY : encodeBody(body);
         String head = (body == null ? "GET " : "POST ") + uri + " HTTP/1.1\r\n" + commonHeaders.get(routerIndex)
                 + (token == null ? "" : ConnectionPool.SESSION_TOKEN + ": " + token + "\r\n")
                 + (body == null ? "" : "Content-Type: application/json\r\nContent-Length: " + bodyBytes.length + "\r\n")
                 + "\r\n";
-        pools.get(routerIndex).send(head, bodyBytes, reply -> {
+        Consumer<Consumer<Reply>> send = onReply -> pools.get(routerIndex).send(head, bodyBytes, reply -> {
             if (reply.getStatus() == 0) {
                 failureNanos[routerIndex] = System.nanoTime();
             }
-            callback.accept(reply);
+            onReply.accept(reply);
         });
+        bulkheads.get(routerIndex).submitRequest(shards, send, callback);
     }
 
     private int selectRouter(int routerOffset) {

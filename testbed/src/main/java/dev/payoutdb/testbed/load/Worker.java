@@ -35,11 +35,11 @@ final class Worker implements AutoCloseable {
     private final RouterClient readClient;
 
     /** {@code failureHandler} receives every exception that a task or a reply's callback throws. */
-    Worker(ClusterEndpoints endpoints, int maxConnections, Consumer<RuntimeException> failureHandler) {
+    Worker(ClusterEndpoints endpoints, int shardCount, int maxConnections, Consumer<RuntimeException> failureHandler) {
         SslContext sslContext = createSslContext(endpoints.caFile());
         this.failureHandler = failureHandler;
-        this.writeClient = new RouterClient(this, endpoints, sslContext, maxConnections, WRITE_TIMEOUT);
-        this.readClient = new RouterClient(this, endpoints, sslContext, maxConnections, READ_TIMEOUT);
+        this.writeClient = new RouterClient(this, endpoints, sslContext, shardCount, maxConnections, WRITE_TIMEOUT);
+        this.readClient = new RouterClient(this, endpoints, sslContext, shardCount, maxConnections, READ_TIMEOUT);
     }
 
     RouterClient getWriteClient() {

@@ -65,6 +65,7 @@ final class WriteOperation {
                 .getWriteClient()
                 .send(
                         routerOffset + attemptCount++,
+                        traffic.getPayoutShards(Arrays.stream(remaining)),
                         batch ? "/v1/payout-batches" : "/v1/payouts",
                         session.getToken(),
                         batch ? Map.of("payouts", requests) : requests.getFirst(),

@@ -40,7 +40,7 @@ class ConnectionPoolTest {
                 .await();
         URI url = URI.create("http://127.0.0.1:" + server.actualPort());
         try (Worker worker =
-                new Worker(new ClusterEndpoints(List.of(url), "", "", url, "", null), CONNECTION_COUNT, _ -> {})) {
+                new Worker(new ClusterEndpoints(List.of(url), "", "", url, "", null), 1, CONNECTION_COUNT, _ -> {})) {
             List<CompletableFuture<Reply>> replies = new ArrayList<>();
             List<HttpServerRequest> heldRequests = new ArrayList<>();
             while (replies.size() < CONNECTION_COUNT) {
@@ -71,7 +71,7 @@ class ConnectionPoolTest {
 
     private static CompletableFuture<Reply> sendRequest(Worker worker) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        worker.execute(() -> worker.getWriteClient().send(0, "/", null, null, reply::complete));
+        worker.execute(() -> worker.getWriteClient().send(0, List.of(0), "/", null, null, reply::complete));
         return reply;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.testbed.history.ApiModel;
 import dev.payoutdb.testbed.history.ApiModel.Commit;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
@@ -27,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +37,9 @@ import org.junit.jupiter.api.Test;
 class LoadGeneratorTest {
     private static final String SHARDS = """
             {"data": [{"shard": 0, "epoch": 0, "state": "serving", "witnesses": [],
-                       "nodes": [{"name": "node-0-0", "role": "primary", "site": "east"}]}]}""";
+                       "nodes": [{"name": "node-0-0", "role": "primary", "site": "east"}]},
+                      {"shard": 1, "epoch": 0, "state": "serving", "witnesses": [], "nodes": []},
+                      {"shard": 2, "epoch": 0, "state": "serving", "witnesses": [], "nodes": []}]}""";
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -102,6 +106,44 @@ class LoadGeneratorTest {
             assertThat(summary.getCount(Metric.READS_OFFERED)).isBetween(60L, 140L);
             assertThat(summary.getCount(Metric.READS_FROM_PRIMARY)).isEqualTo(summary.getCount(Metric.READS_OFFERED));
             assertThat(summary.getLatency(Latency.READ).p50Ms()).isGreaterThan(1000);
+        }
+    }
+
+    @Test
+    void servesHealthyShardsWhileOneShardIsStuck() throws IOException, InterruptedException {
+        ShardMap shardMap = new ShardMap(3);
+        CountDownLatch released = new CountDownLatch(1);
+        // A pool without quotas is full after about 26 of these, because 5 writes in 9 need the stuck shard.
+        CountDownLatch healthyWrites = new CountDownLatch(200);
+        URI router = startRouter(exchange -> {
+            Request request = ApiModel.JSON.readValue(exchange.getRequestBody(), Request.class);
+            if (shardMap.getAccountShard(request.accountId()) == 0
+                    || shardMap.getClaimShard(request.idempotencyKey()) == 0) {
+                Uninterruptibles.awaitUninterruptibly(released);
+            } else {
+                healthyWrites.countDown();
+            }
+            sendReply(exchange, 200, createReplay(request));
+        });
+        ClusterEndpoints endpoints =
+                new ClusterEndpoints(List.of(router), "client", "operator", router, "provider", null);
+        try (LoadGenerator generator =
+                new LoadGenerator(endpoints, new History(new KeySpace(1, 0)), new LoadGenerator.Options(1, 32))) {
+            Load load = generator.start(LoadProfile.builder()
+                    .payoutsPerSecond(300)
+                    .batches(0, 1)
+                    .conflictRatio(0)
+                    .duration(Duration.ofSeconds(2))
+                    .build());
+            boolean served = healthyWrites.await(14, TimeUnit.SECONDS);
+            released.countDown();
+            LoadResult.Summary summary = load.stop().summarize();
+
+            assertThat(served)
+                    .as("200 writes of healthy shards before the stuck ones time out")
+                    .isTrue();
+            assertThat(summary.getCount(Metric.PAYOUTS_ACKNOWLEDGED))
+                    .isEqualTo(summary.getCount(Metric.PAYOUTS_OFFERED));
         }
     }
 
