@@ -212,6 +212,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
             }
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
+            case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
             case FOLLOWER_REPORT -> followers.receive(peer, envelope.getFollowerReport());
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {

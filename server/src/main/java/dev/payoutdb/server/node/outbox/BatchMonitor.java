@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.BatchQuery;
 import dev.payoutdb.core.proto.BatchReport;
+import dev.payoutdb.core.proto.GrantReport;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PullStatus;
@@ -24,7 +25,7 @@ import java.util.TreeSet;
 /**
  * Commits the outcome of every open batch, from its gateway's report. It asks about late batches, and at a promotion
  * about all that older epochs left open, which is what fences the gateways. It never guesses: silence makes a batch
- * overdue, and only an attestation returns its payouts to the outbox.
+ * overdue, and only an attestation, of the gateway or of a recorder, returns its payouts to the outbox.
  */
 public final class BatchMonitor {
     private static final long QUERY_INTERVAL_MS = 200;
@@ -37,6 +38,7 @@ public final class BatchMonitor {
     private final Scope scope;
     private final CommitLog commitLog;
     private final ShardState state;
+    private final RecorderQueries recorders;
     private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
     private final Set<Long> closingPositions = new HashSet<>();
     private final Set<Long> overduePositions = new HashSet<>();
@@ -53,6 +55,7 @@ public final class BatchMonitor {
         this.scope = scope;
         this.commitLog = commitLog;
         state = context.getState();
+        recorders = new RecorderQueries(context);
     }
 
     /** Runs {@code onFenced} once no batch of an older epoch can begin to be written. */
@@ -79,8 +82,9 @@ public final class BatchMonitor {
      * batch has passed, and must not delay every promotion while its gateway is gone.
      */
     private long getSendDeadlineMs(StoredBatch batch) {
-        long recordedMs = batch.getBatch().getSendDeadlineMs();
-        return recordedMs == 0 || batch.getOverdue() ? context.getSetting(Setting.SEND_DEADLINE_MS) : recordedMs;
+        return batch.getOverdue()
+                ? context.getSetting(Setting.SEND_DEADLINE_MS)
+                : batch.getBatch().getSendDeadlineMs();
     }
 
     private void reportIfFenced() {
@@ -98,6 +102,7 @@ public final class BatchMonitor {
         firstSeenAtMs.keySet().retainAll(state.getOpenBatches().keySet());
         overduePositions.retainAll(state.getOpenBatches().keySet());
         Map<String, BatchQuery.Builder> queries = new TreeMap<>();
+        Map<Long, OutboxBatch> lateBatches = new TreeMap<>();
         state.getOpenBatches().forEach((position, batch) -> {
             long ageMs = nowMs - firstSeenAtMs.computeIfAbsent(position, _ -> nowMs);
             long deadlineMs = getSendDeadlineMs(batch);
@@ -107,6 +112,7 @@ public final class BatchMonitor {
                                 batch.getBatch().getGateway(),
                                 _ -> BatchQuery.newBuilder().setEpoch(commitLog.getEpoch()))
                         .addPulls(batch.getBatch().getPull());
+                lateBatches.put(position, batch.getBatch());
             }
             if (ageMs >= deadlineMs + OVERDUE_DELAY_MS) {
                 markOverdue(position);
@@ -114,6 +120,7 @@ public final class BatchMonitor {
         });
         queries.forEach((gateway, query) ->
                 context.send(gateway, context.createMessage().setBatchQuery(query)));
+        recorders.sendQueries(lateBatches);
     }
 
     private void markOverdue(long position) {
@@ -141,9 +148,21 @@ public final class BatchMonitor {
         reportIfFenced();
     }
 
+    /** A grant is neither a fence nor an outcome, because the gateway may still write the batch or abandon it. */
+    public void receiveGrantReport(String witness, GrantReport report) {
+        PullStatus abandoned =
+                PullStatus.newBuilder().setState(PullStatus.State.ABANDONED).build();
+        recorders
+                .receiveReport(witness, report)
+                .forEach((position, batch) -> receiveStatus(position, batch, abandoned));
+        reportIfFenced();
+    }
+
     private void receiveStatus(long position, OutboxBatch batch, PullStatus status) {
         boolean wasUnfenced = unfencedPositions.remove(position);
-        if (status.getState() == PullStatus.State.WRITING) {
+        boolean awaitsRecorder =
+                status.getState() == PullStatus.State.NOT_ATTESTED && recorders.mayAttest(position, batch);
+        if (status.getState() == PullStatus.State.WRITING || awaitsRecorder) {
             if (wasUnfenced) {
                 markOverdue(position);
             }

@@ -189,6 +189,7 @@ public final class Outbox implements StateListener {
                 .setBatch(OutboxBatch.newBuilder()
                         .setGateway(puller.gateway)
                         .setPull(pull)
+                        .addAllRecorders(request.getPull().getRecordersList())
                         .setSendDeadlineMs(request.getPull().getSendDeadlineMs())
                         .addAllIdempotencyKeys(keys)));
         commitLog.awaitApplied(position, () -> {
