@@ -1,7 +1,5 @@
 package dev.payoutdb.cli.operator;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -43,8 +41,6 @@ import picocli.CommandLine.Parameters;
         })
 public final class LedgerCommand {
     private static final Pattern LEDGER_ID = Pattern.compile("s\\d+-e\\d+");
-    private static final Comparator<GapLedger> PROMOTION_ORDER =
-            Comparator.comparing(ledger -> requireNonNullElse(ledger.promotedAt(), Instant.MAX));
 
     private LedgerCommand() {}
 
@@ -70,8 +66,7 @@ public final class LedgerCommand {
                                 operator::listLedgers)
                         .forEach(ledgers::addAll);
             }
-            ledgers.sort(PROMOTION_ORDER);
-            return new LedgerList(ledgers, unavailableShards);
+            return new LedgerList(LatestIncident.sortOldestFirst(ledgers), unavailableShards);
         }
 
         int getExitCode() {
@@ -94,6 +89,26 @@ public final class LedgerCommand {
             return false;
         }
 
+        boolean isAction() {
+            return true;
+        }
+
+        private String resolveLatest(LatestIncident latest, Terminal terminal) {
+            List<String> alternatives =
+                    isAction() ? latest.listActionAlternatives() : latest.listClockAlternatives(Instant.now());
+            if (!alternatives.isEmpty()) {
+                throw new CommandException(
+                        ExitCodes.REFUSED,
+                        "'latest' may mean %s or %s. Name one of them. See payoutdb ledger list."
+                                .formatted(latest.id(), String.join(" or ", alternatives)));
+            }
+            if (!latest.unordered().isEmpty()) {
+                terminal.printNote("'latest' is %s, by the primaries' clocks. Other shards have %s."
+                        .formatted(latest.id(), String.join(", ", latest.unordered())));
+            }
+            return latest.id();
+        }
+
         @Override
         protected final int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
@@ -101,13 +116,14 @@ public final class LedgerCommand {
                 return runOnLedgers(List.of(operator.getLedger(id)), operator, terminal);
             }
             LedgerList list = LedgerList.read(operator, terminal);
-            if (needsAllShards() && !list.unavailableShards().isEmpty()) {
+            if ((needsAllShards() || (isAction() && id.equals("latest")))
+                    && !list.unavailableShards().isEmpty()) {
                 throw new CommandException(
                         ExitCodes.UNAVAILABLE,
                         "The incident may include unavailable shards. Wait for them, or name single ledgers.");
             }
             if (id.equals("latest") && !list.ledgers().isEmpty()) {
-                id = list.ledgers().getLast().incidentId();
+                id = resolveLatest(LatestIncident.find(list.ledgers()), terminal);
             }
             List<GapLedger> ledgers = list.ledgers().stream()
                     .filter(ledger -> ledger.incidentId().equals(id))
@@ -153,7 +169,10 @@ public final class LedgerCommand {
 
     @Command(name = "list", description = "List the ledgers, oldest first. Each promotion has one.")
     static final class ListCommand extends OperatorCommand {
-        @Option(names = "--open", description = "Only ledgers that are not signed off.")
+        @Option(
+                names = "--open",
+                description =
+                        "Only ledgers that need an operator: not signed off, or with unresolved or uncertain payouts, contradictions or withheld accounts.")
         boolean onlyOpen;
 
         @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")
@@ -167,7 +186,7 @@ public final class LedgerCommand {
                     ? LedgerList.read(operator, terminal)
                     : new LedgerList(operator.listLedgers(shard), List.of());
             List<GapLedger> ledgers = list.ledgers().stream()
-                    .filter(ledger -> !onlyOpen || !ledger.signedOff())
+                    .filter(ledger -> !onlyOpen || LedgerView.needsOperator(ledger))
                     .toList();
             if (json) {
                 terminal.printJson(new LedgerList(ledgers, list.unavailableShards()));
@@ -191,6 +210,11 @@ public final class LedgerCommand {
         int limit;
 
         record Incident(List<GapLedger> ledgers, List<Total> totals, List<Payout> entries) {}
+
+        @Override
+        boolean isAction() {
+            return false;
+        }
 
         @Override
         int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal) {
@@ -226,6 +250,11 @@ public final class LedgerCommand {
 
         @Mixin
         ExportOptions export;
+
+        @Override
+        boolean isAction() {
+            return false;
+        }
 
         @Override
         protected boolean isLongRunning() {

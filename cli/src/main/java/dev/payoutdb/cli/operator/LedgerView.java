@@ -71,8 +71,7 @@ final class LedgerView {
                         !ledger.signedOff() && ledger.signOffBlockers().isEmpty())) {
             terminal.printLine("Next: payoutdb ledger sign-off %s --reason TEXT".formatted(id));
         }
-        if (totals.stream()
-                .anyMatch(total -> total.status() == GapStatus.UNRESOLVED && total.state() == PayoutState.PENDING)) {
+        if (totals.stream().anyMatch(LedgerView::awaitsResubmission)) {
             terminal.printLine(
                     "Next: run the same payroll again, with the same keys, to recover the unresolved payouts");
         }
@@ -149,6 +148,18 @@ final class LedgerView {
         }
     }
 
+    static boolean needsOperator(GapLedger ledger) {
+        return !ledger.signedOff()
+                || ledger.totals().stream().anyMatch(LedgerView::awaitsResubmission)
+                || ledger.countEntries(PayoutState.UNCERTAIN) > 0
+                || ledger.contradictionCount() > ledger.settledContradictionCount()
+                || !getWithheldAccounts(ledger).isEmpty();
+    }
+
+    private static boolean awaitsResubmission(Total total) {
+        return total.status() == GapStatus.UNRESOLVED && total.state() == PayoutState.PENDING;
+    }
+
     static List<String> getWithheldAccounts(GapLedger ledger) {
         return ledger.forced() == null ? List.of() : ledger.forced().withheldAccounts();
     }
@@ -162,7 +173,10 @@ final class LedgerView {
                 : "signed off by " + ledger.signedOffBy().actor();
     }
 
+    /** The reason of a forced failover has its statement on a second line. */
     static String describeAttribution(@Nullable Attribution attribution) {
-        return attribution == null ? "-" : attribution.actor() + ": " + attribution.reason();
+        return attribution == null
+                ? "-"
+                : attribution.actor() + ": " + attribution.reason().replace("\n", " | ");
     }
 }

@@ -32,7 +32,8 @@ public abstract class PromotionCommand extends OperatorCommand {
     @Option(
             names = "--target",
             paramLabel = "NODE",
-            description = "The node to promote. Default: the standby, or else the follower that is furthest ahead.")
+            description =
+                    "The node to promote. Default: the standby if its lag is known, or else the follower that is furthest ahead.")
     @Nullable
     String targetName;
 
@@ -87,8 +88,9 @@ public abstract class PromotionCommand extends OperatorCommand {
                 .filter(node -> isRequested(node)
                         && !node.name().equals(shard.primary())
                         && !node.role().equals("unreachable"))
-                .max(Comparator.comparing((Shard.Node node) ->
-                                shard.primary() != null && node.name().equals(shard.standby()))
+                .max(Comparator.comparing((Shard.Node node) -> shard.primary() != null
+                                && node.name().equals(shard.standby())
+                                && node.stalenessMs() != null)
                         .thenComparingLong(node -> requireNonNullElse(node.appliedPosition(), 0L)))
                 .orElseThrow(() -> new CommandException(
                         ExitCodes.REFUSED,

@@ -183,9 +183,8 @@ final class BatchWrite {
         for (PendingWrite write : admitted) {
             if (!write.finished) {
                 int shard = write.claimEpoch == 0 ? write.claimShard : write.accountShard;
-                String message = "The write timed out while it waited for shard " + shard
-                        + ", or for an earlier payout of its account. Send the same request again.";
-                finishWrite(write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, message));
+                finishWrite(
+                        write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, dispatcher.describeTimeout(shard)));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PrimaryStatus;
 import dev.payoutdb.core.proto.StatusQuery;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
@@ -211,6 +212,19 @@ final class NodeDirectory {
     @Nullable
     NodeState findPrimary(int shard) {
         return shards.get(shard).primary;
+    }
+
+    /** Returns a sentence on why {@code shard} takes no writes, if the last statuses show a cause. */
+    Optional<String> findWriteRefusal(int shard) {
+        NodeState primary = findPrimary(shard);
+        NodeReport report = primary == null ? null : primary.createReport(loop.monotonicMillis());
+        NodeStatus status = report == null || !report.reachable() ? null : report.status();
+        if (status == null || !status.hasPrimaryStatus()) {
+            return Optional.of("This router reaches no primary of the shard.");
+        }
+        return Optional.of(status.getPrimaryStatus())
+                .filter(PrimaryStatus::hasWriteRefusal)
+                .map(refusing -> refusing.getWriteRefusal().getMessage());
     }
 
     /** Returns the primary of {@code shard} unless it is silent. Otherwise polls the shard, and returns null. */

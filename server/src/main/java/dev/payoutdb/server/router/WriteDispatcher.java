@@ -15,12 +15,14 @@ final class WriteDispatcher {
 
     private final List<WriteChannel> claimChannels = new ArrayList<>();
     private final List<WriteChannel> payoutChannels = new ArrayList<>();
+    private final NodeDirectory directory;
     private final int[] pendingCountByShard;
     private int pendingCount;
     private long pendingBytes;
 
     WriteDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
         this.futureTokens = futureTokens;
+        this.directory = directory;
         pendingCountByShard = new int[environment.getTopology().getShardCount()];
         for (int shard = 0; shard < pendingCountByShard.length; shard++) {
             claimChannels.add(new WriteChannel(environment, directory, shard, WriteStage.CLAIM));
@@ -42,6 +44,15 @@ final class WriteDispatcher {
         }
         countWrite(write, 1);
         return true;
+    }
+
+    /** Explains the timeout of a write that waited for {@code shard}. */
+    String describeTimeout(int shard) {
+        String cause = directory
+                .findWriteRefusal(shard)
+                .map(refusal -> ". " + refusal)
+                .orElse(", or for an earlier payout of its account.");
+        return "The write timed out while it waited for shard " + shard + cause + " Send the same request again.";
     }
 
     void releaseWrite(PendingWrite write) {

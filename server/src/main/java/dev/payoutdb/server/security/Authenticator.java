@@ -3,9 +3,15 @@ package dev.payoutdb.server.security;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,29 +23,56 @@ public final class Authenticator {
 
     private final CredentialFile file;
     private volatile Map<HashCode, Credential> credentialsByHash;
-    private String lastFailure = "";
+    private FileVersion loadedVersion;
+    private volatile @Nullable String failure;
+
+    /** Changes with every edit. Reading it needs no file descriptor, so it works while they are exhausted. */
+    private record FileVersion(
+            @Nullable Object fileKey, FileTime modifiedAt, long byteCount, Set<PosixFilePermission> permissions) {
+        static FileVersion read(CredentialFile file) throws IOException {
+            PosixFileAttributes attributes = Files.readAttributes(file.getPath(), PosixFileAttributes.class);
+            return new FileVersion(
+                    attributes.fileKey(), attributes.lastModifiedTime(), attributes.size(), attributes.permissions());
+        }
+    }
 
     public Authenticator(CredentialFile file) throws IOException {
         this.file = file;
+        this.loadedVersion = FileVersion.read(file);
         this.credentialsByHash = readCredentials(file);
     }
 
-    /** Rereads the file. While it is unreadable every token is refused, because an edit may have revoked any of them. */
+    /** Rereads the file. While it is changed and unreadable no token is accepted, because the edit may revoke any. */
     public synchronized void reload() {
         try {
+            FileVersion version = FileVersion.read(file);
             Map<HashCode, Credential> credentials = readCredentials(file);
             if (!credentials.equals(credentialsByHash)) {
                 LOG.info("Reloaded {}: credentialCount={}", file.getPath(), credentials.size());
                 credentialsByHash = credentials;
             }
-            lastFailure = "";
+            loadedVersion = version;
+            failure = null;
         } catch (IOException e) {
-            credentialsByHash = Map.of();
-            if (!e.toString().equals(lastFailure)) {
-                lastFailure = e.toString();
-                LOG.error("Refusing every token until the credential file is readable: {}", lastFailure);
+            if (!isFileUnchanged() && !e.toString().equals(failure)) {
+                failure = e.toString();
+                credentialsByHash = Map.of();
+                LOG.error("Refusing every token until the credential file is readable: {}", failure);
             }
         }
+    }
+
+    private boolean isFileUnchanged() {
+        try {
+            return FileVersion.read(file).equals(loadedVersion);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Returns why no token can be checked now. */
+    public Optional<String> findFailure() {
+        return Optional.ofNullable(failure);
     }
 
     public int getCredentialCount() {

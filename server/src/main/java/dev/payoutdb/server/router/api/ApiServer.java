@@ -1,11 +1,14 @@
 package dev.payoutdb.server.router.api;
 
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BufferBudget;
 import dev.payoutdb.server.router.api.http.ConnectionGuard;
+import dev.payoutdb.server.router.api.http.ConnectionLimit;
 import dev.payoutdb.server.router.api.http.Dispatcher;
 import dev.payoutdb.server.router.api.http.StaticFiles;
 import dev.payoutdb.server.router.api.operator.IncidentIndex;
@@ -22,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,8 +44,7 @@ public final class ApiServer {
     private final StaticFiles staticFiles = new StaticFiles();
     private final IncidentIndex incidents = new IncidentIndex();
     private final BufferBudget budget;
-    private final int maxConnectionCount;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionLimit connectionLimit;
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
     private final long reloadTimerId;
 
@@ -55,7 +56,7 @@ public final class ApiServer {
     /** Creates a server whose connection limit and buffer budget fit into {@code heapBytes}. */
     ApiServer(Vertx vertx, ApiConfig config, MeterRegistry metrics, long heapBytes) throws IOException {
         this.budget = new BufferBudget(ApiLimits.getMaxBufferedBytes(heapBytes));
-        this.maxConnectionCount = ApiLimits.getMaxConnectionCount(heapBytes);
+        this.connectionLimit = new ConnectionLimit(ApiLimits.getMaxConnectionCount(heapBytes));
         this.vertx = vertx;
         this.config = config;
         Authenticator reloadedAuthenticator = new Authenticator(config.credentialFile());
@@ -66,14 +67,15 @@ public final class ApiServer {
                     reloadedAuthenticator.reload();
                     return null;
                 }));
-        metrics.gauge("payoutdb.http.connections", connectionCount);
+        metrics.gauge("payoutdb.http.connections", connectionLimit, ConnectionLimit::getCount);
         metrics.gauge("payoutdb.http.buffered.bytes", budget, BufferBudget::getUsedBytes);
         metrics.gauge("payoutdb.http.credentials", authenticator, Authenticator::getCredentialCount);
     }
 
     /** Serves connections with {@code router}. Call it on the Vert.x context whose thread runs the environment's loop. */
     public Future<Void> listen(Environment environment, Router router, HealthMonitor health) {
-        ConnectionGuard connections = new ConnectionGuard(environment, connectionCount, maxConnectionCount);
+        ConnectionGuard connections = new ConnectionGuard(environment, connectionLimit);
+        environment.conditions().addSource(sink -> reportConditions(environment.processName(), sink));
         Dispatcher dispatcher = new Dispatcher(
                 environment,
                 Routes.create(environment, router, health, incidents, staticFiles),
@@ -88,6 +90,17 @@ public final class ApiServer {
                         cause -> LOG.debug("A connection failed before its first request: {}", cause.getClass()));
         listeners.add(listener);
         return listener.listen(config.port(), config.host()).mapEmpty();
+    }
+
+    private void reportConditions(String router, Conditions.Sink sink) {
+        authenticator
+                .findFailure()
+                .ifPresent(failure -> sink.add(
+                        "credentials_unreadable",
+                        Severity.CRITICAL,
+                        router,
+                        "The router refuses every request, because it cannot read its credentials: " + failure,
+                        "Repair the file. No restart is needed."));
     }
 
     /** Stops accepting connections, and closes each one when its request in flight is answered. */

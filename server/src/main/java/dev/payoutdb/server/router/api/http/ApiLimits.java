@@ -1,5 +1,12 @@
 package dev.payoutdb.server.router.api.http;
 
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** The limits of the HTTP API. docs/api.md states them. */
 public final class ApiLimits {
     public static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
@@ -26,8 +33,20 @@ public final class ApiLimits {
 
     private ApiLimits() {}
 
+    /** Leaves half of the file descriptors for files and for the connections to the cluster. */
     public static int getMaxConnectionCount(long heapBytes) {
-        return (int) Math.min(50_000, heapBytes / HEAP_BYTES_PER_CONNECTION);
+        return (int) Longs.min(50_000, heapBytes / HEAP_BYTES_PER_CONNECTION, readDescriptorLimit() / 2);
+    }
+
+    /** Returns the soft RLIMIT_NOFILE, or no limit on a system other than Linux. */
+    private static long readDescriptorLimit() {
+        try {
+            Matcher limit =
+                    Pattern.compile("Max open files +(\\d+)").matcher(Files.readString(Path.of("/proc/self/limits")));
+            return limit.find() ? Long.parseLong(limit.group(1)) : Long.MAX_VALUE;
+        } catch (IOException _) {
+            return Long.MAX_VALUE;
+        }
     }
 
     public static long getMaxBufferedBytes(long heapBytes) {

@@ -7,43 +7,51 @@ import io.micrometer.core.instrument.Counter;
 import io.vertx.core.http.HttpConnection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the connections of one event loop. It closes those above the router's limit, and those that never present a
+ * Applies the router's {@link ConnectionLimit} on one event loop. It also closes connections that never present a
  * credential, which the idle timeout alone would let live by a byte a minute.
  */
 public final class ConnectionGuard {
     private final EventLoop loop;
-    private final AtomicInteger routerConnectionCount;
-    private final int maxConnectionCount;
+    private final ConnectionLimit limit;
     private final Counter refusedConnections;
     private final Map<HttpConnection, Cancellable> authenticationTimeouts = new HashMap<>();
 
-    public ConnectionGuard(Environment environment, AtomicInteger routerConnectionCount, int maxConnectionCount) {
-        this.maxConnectionCount = maxConnectionCount;
+    public ConnectionGuard(Environment environment, ConnectionLimit limit) {
         this.loop = environment.loop();
-        this.routerConnectionCount = routerConnectionCount;
+        this.limit = limit;
         this.refusedConnections = environment.metrics().counter("payoutdb.http.connections.refused");
     }
 
     public void accept(HttpConnection connection) {
         connection.closeHandler(_ -> {
-            routerConnectionCount.decrementAndGet();
+            limit.removeConnection(connection);
             cancelAuthenticationTimeout(connection);
         });
         // Vert.x would log a reset by the peer, and the text of a malformed request.
         connection.exceptionHandler(_ -> {});
-        if (routerConnectionCount.incrementAndGet() > maxConnectionCount) {
-            refusedConnections.increment();
-            connection.close();
-        } else {
+        if (limit.admitConnection(connection, () -> loop.execute(() -> refuseConnection(connection)))) {
             authenticationTimeouts.put(connection, loop.schedule(ApiLimits.IDLE_TIMEOUT_MS, connection::close));
+        } else {
+            refuseConnection(connection);
         }
     }
 
-    void cancelAuthenticationTimeout(HttpConnection connection) {
-        Cancellable timeout = authenticationTimeouts.isEmpty() ? null : authenticationTimeouts.remove(connection);
+    private void refuseConnection(HttpConnection connection) {
+        refusedConnections.increment();
+        connection.close();
+    }
+
+    void markAuthenticated(HttpConnection connection) {
+        if (!authenticationTimeouts.isEmpty() && authenticationTimeouts.containsKey(connection)) {
+            limit.markAuthenticated(connection);
+            cancelAuthenticationTimeout(connection);
+        }
+    }
+
+    private void cancelAuthenticationTimeout(HttpConnection connection) {
+        Cancellable timeout = authenticationTimeouts.remove(connection);
         if (timeout != null) {
             timeout.cancel();
         }

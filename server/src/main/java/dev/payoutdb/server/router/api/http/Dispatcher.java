@@ -104,11 +104,16 @@ public final class Dispatcher {
             return;
         }
         Credential credential = authenticator.authenticate(request.getHeader(HttpHeaders.AUTHORIZATION), sha256);
+        if (credential == null && authenticator.findFailure().isPresent()) {
+            throw new Problem(
+                    ProblemCode.CREDENTIALS_UNAVAILABLE,
+                    "This router cannot read its credential file. Use another router, or retry later.");
+        }
         if (credential == null) {
             throw new Problem(
                     ProblemCode.UNAUTHENTICATED, "Send a valid token in the header 'Authorization: Bearer <token>'.");
         }
-        connections.cancelAuthenticationTimeout(request.connection());
+        connections.markAuthenticated(request.connection());
         if (route == null) {
             throw createRoutingProblem(request);
         }

@@ -62,6 +62,13 @@ public final class Problem extends RuntimeException {
         return this;
     }
 
+    /** Returns a problem with the same code and ledger, and with {@code detail}. */
+    public Problem withDetail(String detail) {
+        Problem problem = new Problem(code, detail);
+        problem.ledgerId = ledgerId;
+        return problem;
+    }
+
     public ProblemCode getCode() {
         return code;
     }

@@ -21,6 +21,7 @@ public enum ProblemCode {
     STALENESS_BUDGET_EXCEEDED(503),
     TOKEN_NOT_REACHED(503),
     OVERLOADED(503),
+    CREDENTIALS_UNAVAILABLE(503),
     SHARD_UNAVAILABLE(503);
 
     private final int status;

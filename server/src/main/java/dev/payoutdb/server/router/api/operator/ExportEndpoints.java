@@ -25,12 +25,12 @@ import java.util.stream.IntStream;
 /** The exports of payouts, ledgers and incidents. Each first asks its shards, so that an unavailable one gives a 503. */
 public final class ExportEndpoints {
     /** Half a node's page, so that a range of twice the mean density still takes one request. */
-    private static final int PAYOUTS_PER_RANGE = ShardListing.NODE_PAGE_SIZE / 2;
+    private static final int PAYOUTS_PER_RANGE = ShardScan.NODE_PAGE_SIZE / 2;
 
     private final AdminClient client;
     private final IncidentIndex incidents;
 
-    private record Ledger(LedgerId id, StoredLedger stored) {}
+    private record Ledger(LedgerId id, StoredLedger stored, ShardScan scan) {}
 
     public ExportEndpoints(AdminClient client, IncidentIndex incidents) {
         this.client = client;
@@ -45,11 +45,15 @@ public final class ExportEndpoints {
         String note = "payouts of " + (shardFilter.isPresent() ? "shard " + shards.getFirst() : "all shards");
         exchange.continueAfter(
                 readLedgers(exchange, shards),
-                _ -> startStream(
+                ledgers -> startStream(
                         exchange,
                         filter,
                         List.of(note),
-                        shards.stream().map(shard -> new Range(shard, filter)).toList()));
+                        ledgers.stream()
+                                .map(Ledger::scan)
+                                .distinct()
+                                .map(scan -> new Range(scan, filter))
+                                .toList()));
     }
 
     public void exportLedger(Exchange exchange) {
@@ -94,6 +98,7 @@ public final class ExportEndpoints {
         });
     }
 
+    /** Every shard has at least the ledger of its present epoch. The replies fix the origins of the scans. */
     private Future<List<Ledger>> readLedgers(Exchange exchange, List<Integer> shards) {
         List<Future<AdminReply>> replies = shards.stream()
                 .map(shard -> client.sendInSession(exchange, shard, AdminClient.LIST_LEDGERS, AdminClient.TIMEOUT_MS))
@@ -105,7 +110,9 @@ public final class ExportEndpoints {
                 client.recordShown(exchange, shards.get(index), reply);
                 for (LedgerView view : reply.getLedgersList()) {
                     ledgers.add(new Ledger(
-                            new LedgerId(shards.get(index), view.getLedger().getNewEpoch()), view.getLedger()));
+                            new LedgerId(shards.get(index), view.getLedger().getNewEpoch()),
+                            view.getLedger(),
+                            ShardScan.create(shards.get(index)).fixOrigin(reply)));
                 }
             }
             return ledgers;
@@ -130,16 +137,14 @@ public final class ExportEndpoints {
         long positionsPerRange = Math.max(
                 PAYOUTS_PER_RANGE,
                 Math.ceilDiv(endPosition - afterPosition, Math.max(1, readCount / PAYOUTS_PER_RANGE)));
-        PayoutListing.Builder listing =
-                filter.toBuilder().setLedgerEpoch(ledger.id().epoch());
+        PayoutListing entries =
+                filter.toBuilder().setLedgerEpoch(ledger.id().epoch()).build();
         List<Range> ranges = new ArrayList<>();
         for (; afterPosition + positionsPerRange < endPosition; afterPosition += positionsPerRange) {
-            listing.setAfterPosition(afterPosition).setThroughPosition(afterPosition + positionsPerRange);
-            ranges.add(new Range(ledger.id().shard(), listing.build()));
+            ranges.add(new Range(
+                    ledger.scan().startAfter(afterPosition).endAt(afterPosition + positionsPerRange), entries));
         }
-        ranges.add(new Range(
-                ledger.id().shard(),
-                listing.setAfterPosition(afterPosition).clearThroughPosition().build()));
+        ranges.add(new Range(ledger.scan().startAfter(afterPosition), entries));
         return ranges;
     }
 

@@ -23,10 +23,10 @@ final class ExportStream {
     /** Outlasts a slow failover, and ends before the connection is closed as idle. */
     private static final long PAGE_TIMEOUT_MS = 45_000;
 
-    private static final long USUAL_PAGE_BYTES = (long) ShardListing.NODE_PAGE_SIZE * BufferBudget.BYTES_PER_ITEM;
+    private static final long USUAL_PAGE_BYTES = (long) ShardScan.NODE_PAGE_SIZE * BufferBudget.BYTES_PER_ITEM;
 
-    /** The payouts of {@code shard} that {@code listing} selects. */
-    record Range(int shard, PayoutListing listing) {}
+    /** The payouts of {@code scan} that match {@code filter}. */
+    record Range(ShardScan scan, PayoutListing filter) {}
 
     private record PendingPage(Range range, Future<AdminReply> reply) {}
 
@@ -62,10 +62,8 @@ final class ExportStream {
     }
 
     private PendingPage requestPage(Range range) {
-        AdminRequest request = AdminRequest.newBuilder()
-                .setListPayouts(range.listing().toBuilder().setLimit(ShardListing.NODE_PAGE_SIZE))
-                .build();
-        return new PendingPage(range, client.sendToPrimary(range.shard(), request, PAGE_TIMEOUT_MS));
+        AdminRequest request = range.scan().createPayoutRequest(range.filter(), ShardScan.NODE_PAGE_SIZE);
+        return new PendingPage(range, range.scan().requestPage(client, exchange, request, PAGE_TIMEOUT_MS));
     }
 
     private void writePage(Range range, AdminReply reply) throws IOException {
@@ -74,23 +72,10 @@ final class ExportStream {
                 .sum();
         // The pending pages are assumed to have payouts as large as this one's.
         exchange.renewReservation(MAX_PENDING_PAGE_COUNT * (USUAL_PAGE_BYTES + excessBytes));
-        PayoutListing listing = range.listing();
-        // A range without an end would follow new writes forever.
-        long throughPosition = listing.hasThroughPosition()
-                ? listing.getThroughPosition()
-                : reply.getApplied().getPosition();
-        if (reply.hasNextPosition() && reply.getNextPosition() < throughPosition) {
-            pendingPages.addFirst(requestPage(new Range(
-                    range.shard(),
-                    listing.toBuilder()
-                            .setAfterPosition(reply.getNextPosition())
-                            .setThroughPosition(throughPosition)
-                            .build())));
-        }
-        int count = (int) reply.getPayoutPositionsList().stream()
-                .filter(position -> position <= throughPosition)
-                .count();
-        writeSlices(reply.getPayoutsList().subList(0, count));
+        range.scan()
+                .findRemainder(reply)
+                .ifPresent(remainder -> pendingPages.addFirst(requestPage(new Range(remainder, range.filter()))));
+        writeSlices(reply.getPayoutsList());
     }
 
     private void writeSlices(List<StoredPayout> payouts) throws IOException {

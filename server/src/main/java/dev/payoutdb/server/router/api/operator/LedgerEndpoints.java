@@ -165,7 +165,7 @@ public final class LedgerEndpoints {
         }
 
         @Override
-        public AdminRequest createRequest(long afterPosition, int limit) {
+        public AdminRequest createRequest(ShardScan scan, int limit) {
             return AdminClient.LIST_LEDGERS;
         }
 

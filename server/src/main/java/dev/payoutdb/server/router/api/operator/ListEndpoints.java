@@ -46,7 +46,7 @@ public final class ListEndpoints {
 
     public void listOperatorActions(Exchange exchange) {
         int newestCount = (int) exchange.getQuery()
-                .getLong("newest_per_shard", 1, ShardListing.NODE_PAGE_SIZE)
+                .getLong("newest_per_shard", 1, ShardScan.NODE_PAGE_SIZE)
                 .orElse(0);
         ShardListing.createForQuery(exchange, client, new ActionSource(newestCount))
                 .reply(ListEndpoints::writeAction);
@@ -60,7 +60,6 @@ public final class ListEndpoints {
         PayoutListing.Builder filter = PayoutListing.newBuilder();
         query.getEnum("state", STATES).ifPresent(filter::setState);
         query.getEnum("status", LedgerWriter.STATUSES).ifPresent(filter::setGapStatus);
-        query.getPosition("through_position").ifPresent(filter::setThroughPosition);
         return filter;
     }
 
@@ -125,11 +124,8 @@ public final class ListEndpoints {
         }
 
         @Override
-        public AdminRequest createRequest(long afterPosition, int limit) {
-            return AdminRequest.newBuilder()
-                    .setListPayouts(
-                            filter.toBuilder().setAfterPosition(afterPosition).setLimit(limit))
-                    .build();
+        public AdminRequest createRequest(ShardScan scan, int limit) {
+            return scan.createPayoutRequest(filter, limit);
         }
 
         @Override
@@ -149,11 +145,11 @@ public final class ListEndpoints {
         }
 
         @Override
-        public AdminRequest createRequest(long afterPosition, int limit) {
+        public AdminRequest createRequest(ShardScan scan, int limit) {
             return AdminRequest.newBuilder()
                     .setListActions(ActionListing.newBuilder()
                             .setNewestCount(newestCount)
-                            .setAfterPosition(afterPosition)
+                            .setAfterPosition(scan.afterPosition())
                             .setLimit(limit))
                     .build();
         }

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router.api.operator;
 
-import com.google.common.base.Splitter;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.server.router.api.http.ApiLimits;
@@ -27,7 +26,6 @@ final class ShardListing<T> {
     /** After this time a page is sent short, which bounds the latency of a filter that matches few payouts. */
     private static final long ASSEMBLY_TIMEOUT_MS = 5_000;
 
-    static final int NODE_PAGE_SIZE = 2_000;
     /** Shards that are asked at once for a small first page, so that a sparse list takes one round trip. */
     private static final int PREFETCH_SHARD_COUNT = 64;
 
@@ -42,17 +40,15 @@ final class ShardListing<T> {
     private final List<T> items = new ArrayList<>();
     private final List<Integer> unavailableShards = new ArrayList<>();
     private final Map<Integer, Future<AdminReply>> prefetchedReplies = new HashMap<>();
-    private int shard;
-    private long afterPosition;
-    /** The applied position of the first reply of {@code shard}. Without this end, a list would follow new writes forever. */
-    private long endPosition = Long.MAX_VALUE;
+    /** Its shard is {@code endShard} once the list has ended. */
+    private ShardScan scan;
 
     /** One kind of list. */
     interface Source<T> {
         /** Identifies the list and its filters in cursors. */
         String getName();
 
-        AdminRequest createRequest(long afterPosition, int limit);
+        AdminRequest createRequest(ShardScan scan, int limit);
 
         /** Returns the items of {@code reply} in the order of their positions. */
         List<Entry<T>> getEntries(int shard, AdminReply reply);
@@ -70,24 +66,21 @@ final class ShardListing<T> {
         this.limit = exchange.getQuery().getLimit();
         this.allowPartial = exchange.getQuery().getBoolean("allow_partial");
         this.deadlineMs = client.getMonotonicMillis() + ASSEMBLY_TIMEOUT_MS;
-        this.shard = firstShard;
-        this.afterPosition = exchange.getQuery().getPosition("after_position").orElse(0);
         this.throughPosition =
                 exchange.getQuery().getPosition("through_position").orElse(Long.MAX_VALUE);
         // The primaries' answers satisfy every budget, so it is only validated.
         exchange.getQuery().getMaxStalenessMs();
         String cursor = Cursors.decode(source.getName(), exchange.getQuery());
-        if (cursor != null) {
-            List<String> parts = Splitter.on(':').splitToList(cursor);
-            if (parts.size() < 2 || parts.size() > 3) {
-                throw Cursors.createInvalidCursorProblem();
-            }
-            shard = (int) Cursors.parseNumber(parts.get(0), firstShard, endShard - 1);
-            afterPosition = Cursors.parseNumber(parts.get(1), 0, Long.MAX_VALUE);
-            if (parts.size() == 3) {
-                endPosition = Cursors.parseNumber(parts.get(2), 0, Long.MAX_VALUE);
-            }
-        }
+        this.scan = cursor == null
+                ? createScan(firstShard)
+                        .startAfter(exchange.getQuery()
+                                .getPosition("after_position")
+                                .orElse(0))
+                : ShardScan.parseCursor(cursor, firstShard, endShard - 1).endAt(throughPosition);
+    }
+
+    private ShardScan createScan(int shard) {
+        return ShardScan.create(shard).endAt(throughPosition);
     }
 
     /** Lists the shard of the {@code shard} parameter, or else every shard. */
@@ -105,7 +98,7 @@ final class ShardListing<T> {
     Future<List<T>> assemblePage() {
         exchange.reserveItems(limit);
         if (exchange.getQuery().getString("cursor") == null) {
-            prefetch(shard + 1);
+            prefetch(scan.shard() + 1);
         }
         Promise<List<T>> page = Promise.promise();
         fetchRemainingItems(page);
@@ -114,13 +107,11 @@ final class ShardListing<T> {
 
     /** Returns whether the assembled page is the first and the last. */
     boolean isWholeList() {
-        return shard == endShard && exchange.getQuery().getString("cursor") == null;
+        return scan.shard() == endShard && exchange.getQuery().getString("cursor") == null;
     }
 
     void sendPage(ItemWriter<T> writer) throws IOException {
-        String nextCursor = shard == endShard
-                ? null
-                : Cursors.encode(source.getName(), shard + ":" + afterPosition + ":" + endPosition);
+        String nextCursor = scan.shard() == endShard ? null : Cursors.encode(source.getName(), scan.formatCursor());
         exchange.replyArray("data", items, writer, json -> {
             json.writeStringField("next_cursor", nextCursor);
             if (allowPartial) {
@@ -130,17 +121,17 @@ final class ShardListing<T> {
     }
 
     private void fetchRemainingItems(Promise<List<T>> page) {
-        if (shard == endShard || items.size() == limit || client.getMonotonicMillis() > deadlineMs) {
+        if (scan.shard() == endShard || items.size() == limit || client.getMonotonicMillis() > deadlineMs) {
             page.complete(items);
             return;
         }
-        Future<AdminReply> prefetched = afterPosition == 0 ? prefetchedReplies.remove(shard) : null;
-        Future<AdminReply> reply = prefetched != null ? prefetched : send(shard, afterPosition, NODE_PAGE_SIZE);
+        Future<AdminReply> prefetched = prefetchedReplies.remove(scan.shard());
+        Future<AdminReply> reply = prefetched != null ? prefetched : requestPage(scan, ShardScan.NODE_PAGE_SIZE);
         reply.transform(result -> {
                     if (result.succeeded()) {
                         addReply(result.result());
                     } else if (allowPartial && result.cause() instanceof Problem problem && problem.isRefusal()) {
-                        unavailableShards.add(shard);
+                        unavailableShards.add(scan.shard());
                         advanceShard();
                     } else {
                         return Future.failedFuture(result.cause());
@@ -153,44 +144,38 @@ final class ShardListing<T> {
 
     private void addReply(AdminReply reply) {
         exchange.reserveLargePayouts(reply.getPayoutsList().stream());
-        client.recordShown(exchange, shard, reply);
-        endPosition = Math.min(endPosition, reply.getApplied().getPosition());
-        for (Entry<T> entry : source.getEntries(shard, reply)) {
-            if (entry.position() > afterPosition) {
+        client.recordShown(exchange, scan.shard(), reply);
+        scan = scan.fixOrigin(reply);
+        for (Entry<T> entry : source.getEntries(scan.shard(), reply)) {
+            if (entry.position() > scan.afterPosition()) {
                 if (items.size() == limit) {
                     return;
                 }
                 items.add(entry.item());
-                afterPosition = entry.position();
+                scan = scan.startAfter(entry.position());
             }
         }
-        if (reply.hasNextPosition() && reply.getNextPosition() < Math.min(throughPosition, endPosition)) {
-            afterPosition = reply.getNextPosition();
-        } else {
-            advanceShard();
-        }
+        scan.findRemainder(reply).ifPresentOrElse(remainder -> scan = remainder, this::advanceShard);
     }
 
     private void advanceShard() {
-        shard++;
-        afterPosition = 0;
-        endPosition = Long.MAX_VALUE;
-        if (items.size() < limit && !prefetchedReplies.containsKey(shard)) {
-            prefetch(shard);
+        scan = createScan(scan.shard() + 1);
+        if (items.size() < limit && !prefetchedReplies.containsKey(scan.shard())) {
+            prefetch(scan.shard());
         }
     }
 
     private void prefetch(int firstShard) {
         for (int next = firstShard; next < Math.min(endShard, firstShard + PREFETCH_SHARD_COUNT); next++) {
-            prefetchedReplies.put(next, send(next, 0, ApiLimits.DEFAULT_PAGE_SIZE));
+            prefetchedReplies.put(next, requestPage(createScan(next), ApiLimits.DEFAULT_PAGE_SIZE));
         }
     }
 
-    private Future<AdminReply> send(int targetShard, long position, int maxCount) {
-        return client.sendInSession(
+    private Future<AdminReply> requestPage(ShardScan target, int maxCount) {
+        return target.requestPage(
+                client,
                 exchange,
-                targetShard,
-                source.createRequest(position, Math.min(maxCount, limit - items.size())),
+                source.createRequest(target, Math.min(maxCount, limit - items.size())),
                 allowPartial ? PARTIAL_TIMEOUT_MS : AdminClient.TIMEOUT_MS);
     }
 }
