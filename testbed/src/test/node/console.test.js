@@ -9,7 +9,7 @@ import { defects, dialog, getButton, page, saveScreenshot, signIn } from './brow
 const { PAYOUTDB_URL, CLIENT_TOKEN, AUDITOR_TOKEN, OPERATOR_TOKEN } = process.env;
 const MARKUP_KEY = '<img src=x onerror=alert(1)>';
 
-const entryRows = page.locator('.payouts[aria-busy=false] tbody tr');
+const entryRows = page.locator('.paged[aria-busy=false] tbody tr');
 
 function waitForTile(label, value) {
   const tile = page.locator('.tile').filter({ has: page.getByText(label, { exact: true }) });
@@ -33,7 +33,7 @@ test('refuses unknown and client tokens', async () => {
 
 test('shows an auditor the incident without its actions', async () => {
   await signIn(AUDITOR_TOKEN);
-  await page.getByRole('link', { name: 'Open incident' }).click();
+  await page.getByRole('link', { name: 'Open incident' }).first().click();
   await entryRows.first().waitFor();
   assert.equal(await getButton('Sign off').isDisabled(), true);
   await page.getByLabel('Bank state').selectOption('uncertain');
@@ -45,13 +45,13 @@ test('shows an auditor the incident without its actions', async () => {
 test('leads from the alert to what was lost, paid and uncertain', async () => {
   await signIn(OPERATOR_TOKEN);
   await page.getByRole('link', { name: 'Overview' }).click();
-  await page.getByText('Automatic failover of shards 0, 1 is awaiting sign-off').waitFor();
+  await page.getByText('Shards 0,1: Payments wait for a sign-off.').waitFor();
   await waitForTile('Shards serving', '0 of 2');
   await saveScreenshot('overview');
 
-  await page.getByRole('link', { name: 'Open incident' }).click();
-  await waitForTile('Lost in the gap', '1,726');
-  await waitForTile('Reached the bank', '1,240');
+  await page.getByRole('link', { name: 'Open incident' }).first().click();
+  await waitForTile('In the gap', '1,726');
+  await waitForTile('Paid', '1,240');
   await waitForTile('To be sent', '300');
   await waitForTile('To be resubmitted', '180');
   await waitForTile('Uncertain', '6');
@@ -104,7 +104,8 @@ test('resolves an uncertain payout', async () => {
   await dialog.getByLabel('Reason').fill('The bank never received it');
   await saveScreenshot('resolve', false);
   await getButton('Resolve', dialog).click();
-  await entryRows.getByText('cancelled').waitFor();
+  await page.getByText('Rows 1 to 5 of 5 payouts').waitFor();
+  await waitForTile('Declined or cancelled', '1');
   await waitForTile('Uncertain', '5');
 });
 
@@ -160,7 +161,7 @@ test('signs off, and sees the unsent payouts reach the bank', async () => {
   await dialog.getByLabel('Reason').fill('Totals match <b>the payroll</b>');
   await getButton('Sign off', dialog).click();
   await page.locator('.heading').getByText('signed off').waitFor();
-  await waitForTile('Reached the bank', '1,540');
+  await waitForTile('Paid', '1,540');
   await saveScreenshot('incident-signed-off');
   await getButton('Details').first().click();
   await dialog.locator('dt:text("At sign-off") + dd').getByText('recovered and pending').waitFor();

@@ -22,7 +22,7 @@ async function expectRefusal(message) {
 test('confirms the fence, and shows the contradictions of the receipts', async () => {
   await page.goto(`${PAYOUTDB_URL}/console`);
   await signIn(OPERATOR_TOKEN);
-  await page.getByRole('link', { name: 'Open incident' }).click();
+  await page.getByRole('link', { name: 'Open incident' }).first().click();
   await getButton('Confirm fence').click();
   await submitDialog('Confirm fence');
   await page.getByText('Review 2 contradictions').waitFor();

@@ -1,39 +1,52 @@
 // The HTTP API of the router that served the console.
 
+import { createUrl } from './location.js';
+
 const TOKEN_STORAGE_KEY = 'payoutdb-token';
-const REQUEST_TIMEOUT_MS = 20_000;
+const READ_TIMEOUT_MS = 15_000;
+/** Outlasts the router's timeout for a switchover. */
+const ACTION_TIMEOUT_MS = 35_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_STORAGE_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_STORAGE_KEY);
 
+function describeProblem({ code, detail, outcome }) {
+  if (code === 'version_conflict') {
+    return 'Nothing was done, because this changed after the dialog opened. Close it, and review the new state.';
+  }
+  return outcome === 'unknown' ? `${detail} The action may have taken effect. Check before you retry.` : detail;
+}
+
 export class ApiError extends Error {
   constructor(problem) {
-    const warning = problem.outcome === 'unknown' ? ' The action may have been committed. Check before you retry.' : '';
-    super(problem.detail + warning);
+    super(describeProblem(problem));
     this.code = problem.code;
     this.status = problem.status;
   }
 }
 
-async function fetchReply(url, options) {
-  const response = await fetch(url, {
-    ...options,
-    headers: { Authorization: `Bearer ${getToken()}`, 'Content-Type': 'application/json' },
-    cache: 'no-store',
-  });
-  if (!response.ok) throw new ApiError(await response.json());
-  return response;
-}
-
-async function send(url, options) {
-  return (await fetchReply(url, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })).json();
-}
-
-/** Leaves out the parameters that are null or empty. */
-function createUrl(path, parameters) {
-  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null && value !== ''));
-  return query.size > 0 ? `${path}?${query}` : path;
+/** Returns `readBody(response)`. Every failure is an `ApiError`, also one of the network or of a proxy. */
+async function send(url, { isAction, ...options }, readBody = (response) => response.json()) {
+  let response;
+  let problem;
+  try {
+    response = await fetch(url, {
+      signal: AbortSignal.timeout(isAction ? ACTION_TIMEOUT_MS : READ_TIMEOUT_MS),
+      ...options,
+      headers: { Authorization: `Bearer ${getToken()}`, 'Content-Type': 'application/json' },
+      cache: 'no-store',
+    });
+    if (response.ok) return await readBody(response);
+    problem = await response.json();
+  } catch (error) {
+    if (error.name !== 'SyntaxError') response = null;
+  }
+  if (problem?.code && problem.detail) throw new ApiError(problem);
+  const detail = response
+    ? `Something other than the router answered, with HTTP status ${response.status}.`
+    : 'The router did not answer. It may be down, or this device may be offline.';
+  throw new ApiError({ detail, outcome: isAction && 'unknown' });
 }
 
 export function getJson(path, parameters = {}) {
@@ -41,23 +54,28 @@ export function getJson(path, parameters = {}) {
 }
 
 /** Sends a GET, and returns the reply's body as a stream. It has no timeout, and `signal` cancels it. */
-export async function openStream(path, parameters, signal) {
-  return (await fetchReply(createUrl(path, parameters), { signal })).body;
+export function openStream(path, parameters, signal) {
+  return send(createUrl(path, parameters), { signal }, (response) => response.body);
 }
 
-export function postJson(path, body) {
-  return send(path, { method: 'POST', body: JSON.stringify(body) });
+export function postJson(path, body, { isAction = true } = {}) {
+  return send(path, { method: 'POST', body: JSON.stringify(body), isAction });
 }
 
-/** Posts `action` for each of `ledgers`, with the body `createBody(ledger)`. The error names every failed ledger. */
-export async function postLedgerActions(ledgers, action, createBody) {
-  const results = await Promise.allSettled(
-    ledgers.map((ledger) => postJson(`/v1/gap-ledgers/${ledger.id}/${action}`, createBody(ledger))),
+/** Posts each `{label, path, body}`. The error names every failed request, and says how many succeeded. */
+export async function postToEach(requests) {
+  const results = await Promise.allSettled(requests.map(({ path, body }) => postJson(path, body)));
+  const failures = results.flatMap(({ reason }, index) => (reason ? [`${requests[index].label}: ${reason.message}`] : []));
+  if (failures.length === 0) return;
+  const doneCount = requests.length - failures.length;
+  throw new Error([...(doneCount > 0 ? [`${doneCount} of ${requests.length} succeeded.`] : []), ...failures].join('\n'));
+}
+
+/** Posts `action` for each of `ledgers`, with the body `createBody(ledger)`. */
+export function postLedgerActions(ledgers, action, createBody) {
+  return postToEach(
+    ledgers.map((ledger) => ({ label: ledger.id, path: `/v1/gap-ledgers/${ledger.id}/${action}`, body: createBody(ledger) })),
   );
-  const failures = results.flatMap((result, index) =>
-    result.reason ? [`${ledgers[index].id}: ${result.reason.message}`] : [],
-  );
-  if (failures.length > 0) throw new Error(failures.join('\n'));
 }
 
 /** Yields the pages of a list. */

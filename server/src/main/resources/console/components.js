@@ -7,14 +7,16 @@ const TONES = {
   serving: 'good',
   paid: 'good',
   recovered: 'good',
-  healthy: 'good',
+  running: 'good',
   signed_off: 'good',
   reconstructed: 'info',
   pending: 'info',
+  info: 'info',
   reconciling: 'warning',
   awaiting_sign_off: 'warning',
   unresolved: 'warning',
-  degraded: 'warning',
+  declined: 'warning',
+  warning: 'warning',
   outbox_paused: 'warning',
   uncertain: 'danger',
   unavailable: 'danger',
@@ -22,9 +24,16 @@ const TONES = {
   blocked: 'danger',
   incomplete: 'danger',
   late_receipt: 'danger',
+  declared_lost: 'danger',
+  critical: 'danger',
 };
 
-export const createBadge = (label) => html(`span.badge.${TONES[label] ?? 'neutral'}`, formatLabel(label));
+export const getTone = (label) => TONES[label] ?? 'neutral';
+
+/** The badge has the tone of `severity`, or else that of its label. */
+export const createBadge = (label, severity) => html(`span.badge.${getTone(severity ?? label)}`, formatLabel(label));
+
+export const createLink = (href, label) => html('a.button', { href }, label);
 
 /** Isolates a user's text, so that its direction marks cannot reorder the text around it. */
 export const createUserText = (text) => html('bdi', text);
@@ -46,12 +55,15 @@ export function createTile(label, value, tone, ...details) {
   );
 }
 
-/** Creates a table. A heading that starts with `>` is aligned right. */
-export function createTable(headings, rows) {
-  const headingCells = headings.map((text) =>
-    text.startsWith('>') ? html('th.number', text.slice(1)) : html('th', text),
-  );
-  return html('div.table-frame', html('table', html('thead', html('tr', headingCells)), html('tbody', rows)));
+/**
+ * Creates a table. A heading that starts with `>` is aligned right. On a narrow screen each row becomes a list of
+ * labelled cells, unless `layout` is `matrix`.
+ */
+export function createTable(headings, rows, layout = 'records') {
+  const labels = headings.map((text) => text.replace(/^>/, ''));
+  const headingCells = headings.map((text, index) => html(text.startsWith('>') ? 'th.number' : 'th', labels[index]));
+  for (const row of rows) [...row.children].forEach((cell, index) => (cell.dataset.label = labels[index]));
+  return html('div.table-frame', html(`table.${layout}`, html('thead', html('tr', headingCells)), html('tbody', rows)));
 }
 
 /** Creates a list of `[term, description]` pairs, without those whose description is absent. */

@@ -1,6 +1,6 @@
 // Downloads one of the router's exports into a Blob, which the browser may keep on disk.
 
-import { openStream } from './api.js';
+import { ApiError, openStream } from './api.js';
 import { createCloseButton, openDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount } from './format.js';
@@ -44,7 +44,7 @@ async function saveExport({ path, filter, expectedCount, baseName }, format) {
     message.after(html('p.code.digest', digest));
   } catch (error) {
     message.className = 'error';
-    message.textContent = `Nothing was saved. ${error.message}`;
+    message.textContent = `Nothing was saved. ${error instanceof ApiError ? error.message : 'The download ended early. Try again.'}`;
   }
   closeButton.textContent = 'Close';
 }
@@ -52,7 +52,7 @@ async function saveExport({ path, filter, expectedCount, baseName }, format) {
 /** Returns a button for each format. `describeExport` returns the path, filter, expected count and base name. */
 export function createExportButtons(describeExport) {
   return [
-    html('button', { onclick: () => saveExport(describeExport(), 'csv') }, 'Export CSV'),
-    html('button', { onclick: () => saveExport(describeExport(), 'jsonl') }, 'Export JSON Lines'),
+    html('button', { type: 'button', onclick: () => saveExport(describeExport(), 'csv') }, 'Export CSV'),
+    html('button', { type: 'button', onclick: () => saveExport(describeExport(), 'jsonl') }, 'Export JSON Lines'),
   ];
 }

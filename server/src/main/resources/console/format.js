@@ -43,3 +43,9 @@ export function formatAmounts(totals) {
   }
   return [...sums.keys()].sort().map((currency) => formatMoney(sums.get(currency), currency));
 }
+
+/** Returns, for example, `3 payouts (18.50 USD)`. */
+export function formatTotals(totals) {
+  const count = formatNoun(sumBy(totals, (total) => total.count), 'payout');
+  return totals.length > 0 ? `${count} (${formatAmounts(totals).join(', ')})` : count;
+}

@@ -4,6 +4,7 @@ import { sumBy } from './format.js';
 
 export const STATUSES = ['recovered', 'reconstructed', 'unresolved'];
 export const STATES = ['paid', 'declined', 'pending', 'uncertain', 'cancelled'];
+export const UNRESOLVED_FILTER = { status: 'unresolved', state: 'pending' };
 
 /** Returns the totals that match `filter`, whose `status` and `state` are optional. */
 export function filterTotals(totals, { status, state }) {
@@ -44,11 +45,19 @@ function createIncident(id, ledgers) {
   };
 }
 
-/** Returns the incidents, newest first. */
+/** Returns the incidents, newest first. Where a clock contradicts a shard's epochs, the epochs decide. */
 export function groupIncidents(ledgers) {
-  return [...Map.groupBy(ledgers, (ledger) => ledger.incident_id)]
-    .map(([id, members]) => createIncident(id, members))
-    .sort((first, second) => second.startTime.localeCompare(first.startTime));
+  const earliestMsByShard = new Map();
+  const newestFirst = ledgers
+    .toSorted((first, second) => second.new_epoch - first.new_epoch)
+    .map((ledger) => {
+      const timeMs = Math.min(Date.parse(getStartTime(ledger)) || Date.now(), earliestMsByShard.get(ledger.shard) ?? Infinity);
+      earliestMsByShard.set(ledger.shard, timeMs);
+      return { id: ledger.incident_id, timeMs };
+    })
+    .sort((first, second) => second.timeMs - first.timeMs);
+  const members = Map.groupBy(ledgers, (ledger) => ledger.incident_id);
+  return [...new Set(newestFirst.map(({ id }) => id))].map((id) => createIncident(id, members.get(id)));
 }
 
 /** Links by a ledger, because an incident's ID changes if an earlier ledger of the event appears later. */

@@ -15,6 +15,7 @@ import {
 import { createCloseButton, openDialog } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
+import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
 import {
   capitalize,
   formatAmounts,
@@ -25,10 +26,11 @@ import {
   formatNoun,
   formatShards,
   formatTimeOfDay,
+  formatTotals,
 } from './format.js';
 import { countPayouts, filterTotals, getLedgerState, STATES, STATUSES } from './incident-model.js';
 import { listSteps } from './incident-steps.js';
-import { createSearchForm, PayoutTable, searchPayouts } from './payout-table.js';
+import { createPayoutTable, describeEmptySearch, searchPayouts } from './payout-table.js';
 import { store } from './store.js';
 
 const TIMELINE_STEPS = [
@@ -66,23 +68,20 @@ function createTiles({ totals, complete }) {
   const [unresolved, sendable] = [true, false].map((isUnresolved) =>
     selectState('pending').filter((total) => (total.status === 'unresolved') === isUnresolved),
   );
+  const closed = [...selectState('declined'), ...selectState('cancelled')];
   return html(
     'div.tiles',
     createTotalTile(
-      'Lost in the gap',
+      'In the gap',
       totals,
       'neutral',
       complete ? 'Never reached the new primary' : 'At least: the ledger is incomplete',
     ),
-    createTotalTile(
-      'Reached the bank',
-      [...selectState('paid'), ...selectState('declined')],
-      'good',
-      'Paid or declined',
-    ),
+    createTotalTile('Paid', selectState('paid'), 'good', 'The bank confirmed them'),
     createTotalTile('To be sent', sendable, 'info', 'Unsent; paid once signed off'),
     createTotalTile('To be resubmitted', unresolved, 'warning', 'Unsent, and their request is lost'),
     createTotalTile('Uncertain', selectState('uncertain'), 'danger', 'May have reached the bank'),
+    closed.length > 0 && createTotalTile('Declined or cancelled', closed, 'warning', 'Not paid under these keys'),
   );
 }
 
@@ -134,7 +133,7 @@ function createBreakdown({ totals }, showEntries) {
   return createCard(
     'Gap status by bank state',
     null,
-    createTable(['', ...[...states, 'all'].map((state) => `>${state}`)], rows),
+    createTable(['', ...[...states, 'all'].map((state) => `>${state}`)], rows, 'matrix'),
   );
 }
 
@@ -194,55 +193,60 @@ async function* iterateEntries(incident, filter) {
   }
 }
 
+/** Yields the results of a search that are entries of `incident` and match `filter`. */
+async function* searchEntries(incident, text, filter) {
+  const isSelected = ({ gap, state }) =>
+    incident.ledgers.some(({ id }) => gap?.ledger_ids.includes(id)) && filterTotals([{ status: gap.status, state }], filter).length > 0;
+  for await (const page of searchPayouts(text)) yield { data: page.data.filter(isSelected) };
+}
+
 function createEntriesCard(getIncident) {
-  const table = new PayoutTable();
-  const createSelect = (label, values) =>
-    html(
-      'select',
-      { 'aria-label': label, onchange: () => applyFilter() },
-      html('option', { value: '' }, `${label}: any`),
-      values.map((value) => html('option', { value }, capitalize(value))),
-    );
-  const statusSelect = createSelect('Gap status', STATUSES);
-  const stateSelect = createSelect('Bank state', STATES);
-  const getFilter = () => ({ status: statusSelect.value, state: stateSelect.value });
-  const searchForm = createSearchForm((text) => {
-    if (text === '') applyFilter();
-    else table.show(() => searchPayouts(text), 'No payout has this key or account.');
-  });
-  function applyFilter() {
-    searchForm.reset();
-    table.show(() => iterateEntries(getIncident(), getFilter()), 'No entries match.');
+  const table = createPayoutTable();
+  let selection;
+  function showSelection(values) {
+    selection = values;
+    const { search, ...filter } = values;
+    table.show({
+      createPages: () => (search ? searchEntries(getIncident(), search, filter) : iterateEntries(getIncident(), filter)),
+      emptyText: search ? describeEmptySearch(search, 'entry that matches the filters') : 'No entries match.',
+      getSummary: () => !search && formatTotals(filterTotals(getIncident().totals, filter)),
+    });
   }
   function describeExport() {
-    const [incident, filter] = [getIncident(), getFilter()];
+    const [incident, { search, ...filter }] = [getIncident(), selection];
     return {
       path: `/v1/incidents/${incident.id}/export`,
-      filter,
+      filter: { ...filter, key_or_account: search },
       expectedCount: countPayouts(incident.totals, filter),
-      baseName: [incident.id, filter.status, filter.state].filter(Boolean).join('-'),
+      baseName: [incident.id, filter.status, filter.state, search && 'search'].filter(Boolean).join('-'),
     };
   }
-  const toolbar = html('div.toolbar', statusSelect, stateSelect, searchForm, createExportButtons(describeExport));
-  const element = createCard('Entries', 'In log order', toolbar, table.element);
-  applyFilter();
-  function showEntries({ status = '', state = '' }) {
-    [statusSelect.value, stateSelect.value] = [status, state];
-    applyFilter();
+  const fields = [
+    createFilterSelect('status', 'Gap status', STATUSES),
+    createFilterSelect('state', 'Bank state', STATES),
+    createSearchField('Key or account', 'Exact key or account'),
+    createExportButtons(describeExport),
+  ];
+  const form = createFilterForm(fields, showSelection);
+  const element = createCard('Entries', 'In log order', form.element, table.element);
+  function showEntries(filter) {
+    form.setValues(filter);
     element.scrollIntoView({ behavior: 'smooth' });
   }
   return { element, showEntries };
 }
 
-/** Shows the incident that contains the ledger `ledgerId`. */
-export function mountIncidentPage(container, ledgerId) {
+/** Shows the incident that has the ID `id`, or a ledger with that ID. */
+export function mountIncidentPage(container, id) {
+  // An incident is named after one of its ledgers.
+  const ledgerId = id.replace(/^incident-/, '');
   const summary = html('div.stack');
   container.append(summary);
   let incident = null;
   let entries = null;
   return () => {
     // While the ledger's shard is unavailable, the page keeps the last known state under a banner.
-    incident = store.incidents?.find(({ ledgers }) => ledgers.some(({ id }) => id === ledgerId)) ?? incident;
+    incident = store.incidents?.find(({ ledgers }) => ledgers.some((ledger) => ledger.id === ledgerId)) ?? incident;
     if (!incident) {
       return updateChildren(
         summary,

@@ -1,8 +1,9 @@
 // What an operator must do about an incident, in order.
 
 import { postLedgerActions } from './api.js';
-import { joinUserTexts } from './components.js';
-import { openActionDialog } from './dialog.js';
+import { createResumeButton } from './cluster-actions.js';
+import { createLink, joinUserTexts } from './components.js';
+import { createOperatorButton, openActionDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatNoun, formatShards, sumBy } from './format.js';
 import {
@@ -12,14 +13,10 @@ import {
   getLedgerState,
   getWithheldAccounts,
   needsKeys,
+  UNRESOLVED_FILTER,
 } from './incident-model.js';
 import { openSettlementDialog } from './settlement-dialog.js';
-import { isOperator, store } from './store.js';
-
-function createOperatorButton(label, onclick) {
-  const title = !isOperator() && 'Needs an operator credential';
-  return html('button.primary', { disabled: !isOperator(), title, onclick }, label);
-}
+import { store } from './store.js';
 
 /** Creates a button that performs `action` on every one of `ledgers`. */
 function createLedgerButton(ledgers, action, label, description) {
@@ -91,21 +88,20 @@ function* listOtherIncidentSteps(incident) {
       tone: 'danger',
       title: `Also sign off ${formatNoun(others.length, 'other incident')} of these shards`,
       text: 'A shard resumes paying when all its ledgers are signed off. A payout that was lost twice is in both.',
-      action: html('a.button', { href: getIncidentLink(others[0]) }, 'Open next'),
+      action: createLink(getIncidentLink(others[0]), 'Open next'),
     };
   }
 }
 
 function* listFollowUpSteps(incident, showEntries) {
   const createFilterButton = (filter) => html('button', { onclick: () => showEntries(filter) }, 'Show them');
-  const unresolvedFilter = { status: 'unresolved', state: 'pending' };
-  const unresolvedCount = countPayouts(incident.totals, unresolvedFilter);
+  const unresolvedCount = countPayouts(incident.totals, UNRESOLVED_FILTER);
   if (unresolvedCount > 0) {
     const text =
       'Their bank details were lost. Run the same payroll again with the same keys, as in payoutdb pay FILE: ' +
       'it pays these, and replays the rest without paying twice.';
     const title = `Resubmit ${formatNoun(unresolvedCount, 'unresolved payout')}`;
-    yield { tone: 'warning', title, text, action: createFilterButton(unresolvedFilter) };
+    yield { tone: 'warning', title, text, action: createFilterButton(UNRESOLVED_FILTER) };
   }
   const uncertainCount = countPayouts(incident.totals, { state: 'uncertain' });
   if (uncertainCount > 0) {
@@ -116,7 +112,7 @@ function* listFollowUpSteps(incident, showEntries) {
   const shardUncertainCount = sumBy(incident.shards, (shard) => store.shards?.[shard].uncertain_count);
   if (shardUncertainCount > uncertainCount) {
     const title = `These shards have ${formatNoun(shardUncertainCount - uncertainCount, 'uncertain payout')} outside this gap`;
-    yield { tone: 'warning', title, action: html('a.button', { href: '#/uncertain' }, 'Review') };
+    yield { tone: 'warning', title, action: createLink('#/uncertain', 'Review') };
   }
   const withheldAccounts = incident.ledgers.flatMap(getWithheldAccounts);
   if (withheldAccounts.length > 0) {
@@ -157,9 +153,13 @@ export function listSteps(incident, showEntries) {
   const pendingCount = countPayouts(incident.totals, { state: 'pending' });
   const paused = incident.shards.filter((shard) => store.shards?.[shard].outbox_paused);
   if (paused.length > 0) {
-    const text = 'Nothing is sent, also after sign-off, until an operator runs payoutdb outbox resume.';
-    const action = html('a.button', { href: '#/actions' }, 'Action log');
+    const text = 'Nothing is sent, also after sign-off, until an operator resumes it.';
+    const action = createResumeButton('Resume', paused.map((shard) => store.shards[shard]));
     steps.push({ tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, text, action });
+  }
+  if (steps.length === 0 && store.health?.status !== 'ok') {
+    const text = 'This incident needs nothing more, but the cluster is not known to be healthy.';
+    steps.push({ tone: 'warning', title: 'Check the cluster', text, action: createLink('#/', 'Open overview') });
   }
   const text =
     pendingCount > 0

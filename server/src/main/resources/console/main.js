@@ -1,21 +1,23 @@
 // Signs in, routes by the URL's fragment, and renders the frame around the pages.
 
+import { mountActionPage } from './action-page.js';
 import { clearToken, getJson, getToken, setToken } from './api.js';
+import { mountClusterPage } from './cluster-page.js';
 import { html, updateChildren } from './dom.js';
-import { formatShards, sumBy } from './format.js';
+import { formatDuration, formatShards, sumBy } from './format.js';
 import { mountIncidentPage } from './incident-page.js';
-import { mountActionPage, mountIncidentListPage, mountSearchPage, mountUncertainPage } from './list-pages.js';
+import { mountIncidentListPage, mountSearchPage, mountUncertainPage } from './list-pages.js';
+import { parseLocation } from './location.js';
 import { mountOverviewPage } from './overview-page.js';
-import { startPolling, store } from './store.js';
+import { isOutOfDate, startPolling, store } from './store.js';
 
 /** `mount(container, argument)` builds a page. It may return a function that updates it after each poll. */
 const PAGES = [
-  { path: '', label: 'Overview', mount: mountOverviewPage },
+  { path: '', label: 'Overview', mount: mountOverviewPage, getAlertCount: () => store.health?.conditions.filter(({ severity }) => severity === 'critical').length },
   {
     path: 'incidents',
     label: 'Incidents',
-    mount: (container, ledgerId) =>
-      ledgerId ? mountIncidentPage(container, ledgerId) : mountIncidentListPage(container),
+    mount: (container, id) => id ? mountIncidentPage(container, id) : mountIncidentListPage(container),
     getAlertCount: () => store.incidents?.filter((incident) => incident.state !== 'signed_off').length,
   },
   {
@@ -25,6 +27,7 @@ const PAGES = [
     getAlertCount: () => sumBy(store.shards ?? [], (shard) => shard.uncertain_count),
   },
   { path: 'search', label: 'Search', mount: mountSearchPage },
+  { path: 'cluster', label: 'Cluster', mount: mountClusterPage },
   { path: 'actions', label: 'Action log', mount: mountActionPage },
 ];
 
@@ -49,6 +52,23 @@ function createNavigationLink(page) {
   );
 }
 
+/** Returns a banner that names the other routers, if this one does not answer or is cut off from the cluster. */
+function createRouterBanner() {
+  const { router, conditions = [], processes = [] } = store.health ?? {};
+  const isCutOff = conditions.some(({ code }) => ['router_isolated', 'primary_unreachable'].includes(code));
+  if (!isOutOfDate() && !isCutOff) return null;
+  const otherRouters = processes
+    .filter(({ kind, name }) => kind === 'router' && name !== router)
+    .map(({ name, site, url }) => [' ', html(url ? 'a' : 'span', { href: url && `${url}/console${location.hash}` }, `${name} (${site})`)]);
+  return html(
+    'p',
+    isOutOfDate()
+      ? `This page is out of date: the router has not answered for ${formatDuration(Date.now() - store.healthAtMs)}.`
+      : 'This router cannot reach parts of the cluster, which may be working.',
+    otherRouters.length > 0 && [' Use another router:', otherRouters],
+  );
+}
+
 function render() {
   const [error] = store.errors.values();
   if (error?.status === 401) return signOut();
@@ -56,24 +76,25 @@ function render() {
     header,
     createBrand(),
     html('nav', PAGES.map(createNavigationLink)),
-    html(`span.connection.${error ? 'stale' : 'live'}`, store.statisticsHistory.at(-1)?.router),
+    html(`span.connection.${isOutOfDate() ? 'stale' : 'live'}`, store.health?.router),
     html('span', { title: `Role: ${store.credential.role}` }, store.credential.name),
     html('button.link', { onclick: signOut }, 'Sign out'),
   );
   updateChildren(
     banners,
-    error && html('p', `This page is out of date, because the router does not answer: ${error.message}`),
+    createRouterBanner() || (error && html('p', `Parts of this page are out of date. ${error.message}`)),
     store.unavailableLedgerShards.length > 0 &&
       html(
         'p',
         `Incidents and their totals lack the ledgers of the unavailable ${formatShards(store.unavailableLedgerShards)}.`,
       ),
   );
+  main.classList.toggle('out-of-date', isOutOfDate());
   updatePage?.();
 }
 
 function navigate() {
-  const [path, argument] = location.hash.slice('#/'.length).split('/');
+  const { path, argument } = parseLocation();
   currentPage = PAGES.find((page) => page.path === path) ?? PAGES[0];
   document.title = `${currentPage.label} · payoutdb`;
   const container = html('div.stack');

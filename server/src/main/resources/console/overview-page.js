@@ -1,108 +1,15 @@
 // The state of the cluster, with whatever needs an operator first.
 
 import { createLagChart, createShareBar, createSparkline } from './chart.js';
-import { createBadge, createCard, createEmptyState, createNotice, createTable, createTile } from './components.js';
+import { createPauseButton, createResumeButton, createSwitchoverButton } from './cluster-actions.js';
+import { createAmounts, createBadge, createCard, createEmptyState, createTable, createTile } from './components.js';
 import { html, updateChildren } from './dom.js';
-import { capitalize, formatCount, formatDuration, formatLabel, formatNoun, formatShards, sumBy } from './format.js';
-import { countPayouts, getIncidentLink } from './incident-model.js';
-import { getLagMs, store } from './store.js';
+import { formatCount, formatDuration, formatLabel, sumBy } from './format.js';
+import { createHealthNotices } from './health-notices.js';
+import { getWorstLagMs, store } from './store.js';
 
-// The thresholds of `payoutdb status`.
-const LAG_WARNING_MS = 10_000;
-const CAPACITY_WARNING_PERCENT = 50;
-const MAX_INCIDENT_NOTICE_COUNT = 3;
+const HIGHLIGHTED_LAG_MS = 10_000;
 const RATE_WINDOW_SAMPLE_COUNT = 10;
-
-const createLink = (href, label) => html('a.button', { href }, label);
-const findShards = (predicate) => store.shards.filter(predicate).map((shard) => shard.shard);
-
-/** Returns each witness or gateway once, judged by the reports of all primaries. */
-function summarizePeers(kind) {
-  const reportsByName = Map.groupBy(
-    store.shards.flatMap((shard) => shard[kind]),
-    (report) => report.name,
-  );
-  return [...reportsByName].map(([name, reports]) => {
-    const healthyCount = reports.filter((report) => report.reachable && report.readmitted !== false).length;
-    const usedPercent = Math.max(...reports.map((report) => report.used_capacity_percent ?? 0));
-    let state = healthyCount === reports.length && usedPercent < CAPACITY_WARNING_PERCENT ? 'healthy' : 'degraded';
-    if (!reports.some((report) => report.reachable)) state = 'unreachable';
-    return { name, site: reports[0].site, state, healthyCount, shardCount: reports.length, usedPercent };
-  });
-}
-
-function* listIncidentNotices() {
-  for (const incident of store.incidents ?? []) {
-    const unpaidCount = countPayouts(incident.totals, { status: 'unresolved', state: 'pending' });
-    const subject = `${capitalize(formatLabel(incident.cause))} of ${formatShards(incident.shards)}`;
-    const action = createLink(getIncidentLink(incident), 'Open incident');
-    if (incident.state !== 'signed_off') {
-      const text = `${formatNoun(countPayouts(incident.totals), 'payout')} in the gap. Nothing is sent to the bank until sign-off.`;
-      yield { tone: 'danger', title: `${subject} is ${formatLabel(incident.state)}`, text, action };
-    } else if (unpaidCount > 0) {
-      const text = 'They stay unpaid until their requests are submitted again.';
-      yield { tone: 'warning', title: `${subject} left ${formatNoun(unpaidCount, 'unresolved payout')}`, text, action };
-    }
-  }
-}
-
-function* listNotices(peers) {
-  const unavailable = findShards((shard) => shard.state === 'unavailable');
-  if (unavailable.length > 0) {
-    const starting = findShards((shard) => shard.state === 'unavailable' && shard.nodes.some((node) => node.candidate));
-    const progress =
-      starting.length > 0
-        ? `A failover has started on ${formatShards(starting)}. It needs two witnesses, and a large gap can take minutes.`
-        : 'Failover is automatic while two witnesses answer.';
-    const text = `${progress} The counts below leave these shards out.`;
-    yield { tone: 'danger', title: `No primary answers for ${formatShards(unavailable)}`, text };
-  }
-  const incidentNotices = [...listIncidentNotices()];
-  yield* incidentNotices.slice(0, MAX_INCIDENT_NOTICE_COUNT);
-  if (incidentNotices.length > MAX_INCIDENT_NOTICE_COUNT) {
-    const title = `Earlier incidents that need attention: ${incidentNotices.length - MAX_INCIDENT_NOTICE_COUNT}`;
-    yield { tone: 'danger', title, action: createLink('#/incidents', 'All incidents') };
-  }
-  const uncertainCount = sumBy(store.shards, (shard) => shard.uncertain_count);
-  if (uncertainCount > 0) {
-    const text = 'They may have reached the bank, and are never sent again on a guess.';
-    const action = createLink('#/uncertain', 'Review');
-    yield { tone: 'danger', title: formatNoun(uncertainCount, 'uncertain payout'), text, action };
-  }
-  const lateReceipts = findShards((shard) => shard.late_receipt_count > 0);
-  if (lateReceipts.length > 0) {
-    const text = 'The bank reported a payout that an operator had closed with another result. Run payoutdb audit.';
-    yield { tone: 'danger', title: `Late receipts on ${formatShards(lateReceipts)}`, text };
-  }
-  const unserved = findShards(({ gateways }) => gateways.length > 0 && !gateways.some(({ reachable }) => reachable));
-  if (unserved.length > 0) {
-    const text = "Payouts are accepted, and wait. Read the gateways' logs, and restore one or its connection to the bank.";
-    yield { tone: 'danger', title: `No gateway pulls from ${formatShards(unserved)}, so nothing is paid`, text };
-  }
-  const paused = findShards((shard) => shard.outbox_paused);
-  if (paused.length > 0) {
-    const action = createLink('#/actions', 'See who paused it');
-    yield { tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, action };
-  }
-  const lagging = findShards((shard) => shard.state !== 'unavailable' && getLagMs(shard, 'standby') > LAG_WARNING_MS);
-  if (lagging.length > 0) {
-    yield {
-      tone: 'warning',
-      title: `The standby lags on ${formatShards(lagging)}`,
-      text: 'A failover now would leave a large gap.',
-    };
-  }
-  const nodes = store.shards.flatMap((shard) => shard.nodes).filter((node) => node.role === 'unreachable');
-  const names = [...peers.filter((peer) => peer.state !== 'healthy'), ...nodes].map((process) => process.name);
-  if (names.length > 0) {
-    const text = names.slice(0, 12).join(', ') + (names.length > 12 ? ', …' : '');
-    yield {
-      tone: 'warning',
-      title: `${formatNoun(names.length, 'process is', 'processes are')} unreachable or degraded`,
-      text,
-    };
-  }
-}
 
 /** Sums `field` over the shards that report it, and says so if some do not. */
 function formatSum(field) {
@@ -111,10 +18,15 @@ function formatSum(field) {
   return (known.length < store.shards.length ? '≥ ' : '') + formatCount(sumBy(known, (shard) => shard[field]));
 }
 
+function createOwedTile({ count, totals }) {
+  const caption = count === null && totals.length > 0 ? 'At least, on the available shards:' : 'Accepted, and not yet paid';
+  return createTile('Owed', formatCount(count), count === null ? 'danger' : 'neutral', html('div', caption), createAmounts(totals));
+}
+
 function createTiles() {
   const createSumTile = (label, field, tone, caption) =>
     createTile(label, formatSum(field), store.shards.some((shard) => shard[field] > 0) ? tone : 'neutral', caption);
-  const servingCount = findShards((shard) => shard.state === 'serving').length;
+  const servingCount = store.shards.filter((shard) => shard.state === 'serving').length;
   const servingTone = servingCount === store.shards.length ? 'good' : 'danger';
   return html(
     'div.tiles',
@@ -124,8 +36,8 @@ function createTiles() {
       servingTone,
       `Payouts stored: ${formatSum('payout_count')}`,
     ),
+    createOwedTile(store.health.owed),
     createSumTile('Payouts at risk', 'payouts_at_risk', 'neutral', 'The gap if every primary died now'),
-    createSumTile('Pending', 'pending_count', 'neutral', 'Committed, with no receipt yet'),
     createSumTile('Uncertain', 'uncertain_count', 'danger', 'May have reached the bank'),
     createSumTile('Unresolved', 'unresolved_count', 'warning', 'In a gap, without their request'),
   );
@@ -139,10 +51,7 @@ function createLagSeries(getValue) {
 }
 
 function createLagCard() {
-  const series = createLagSeries((shards, field) => {
-    const known = shards.map((shard) => shard[field]).filter((lagMs) => lagMs !== null);
-    return known.length > 0 ? Math.max(...known) : null;
-  });
+  const series = createLagSeries((shards, field) => getWorstLagMs(shards.map((shard) => shard[field])));
   const legend = series.map(({ className, getValue }) =>
     html(`span.legend.${className}`, `Worst ${className}: ${formatDuration(getValue(store.lagHistory.at(-1)))}`),
   );
@@ -177,20 +86,20 @@ function createReadRoutingCard() {
   );
   const content =
     rows.length > 0
-      ? createTable(['Result', 'Share', '>Per second', '>Total'], rows)
+      ? createTable(['Result', 'Share', '>Per second', '>Total'], rows, 'matrix')
       : createEmptyState('No reads yet.');
   return createCard('Read routing', latest.router, content);
 }
 
 function createNode(node) {
-  const title = `${node.name}: epoch ${node.epoch ?? 'unknown'}, applied position ${formatCount(node.applied_position)}`;
+  const title = `Epoch ${node.epoch ?? 'unknown'}, applied position ${formatCount(node.applied_position)}`;
   const follows = node.role === 'standby' || node.role === 'replica';
-  const lagClass = node.staleness_ms > LAG_WARNING_MS ? 'lagging' : 'current';
+  const lagClass = (node.staleness_ms ?? Infinity) > HIGHLIGHTED_LAG_MS ? 'lagging' : 'current';
   return html(
     `span.node.${node.role}`,
     { title },
-    node.candidate ? 'candidate' : node.role,
-    follows && html(`small.${lagClass}`, formatDuration(node.staleness_ms)),
+    node.name,
+    html('small', node.candidate ? 'candidate' : node.role, follows && html(`span.${lagClass}`, ` ${formatDuration(node.staleness_ms)}`)),
   );
 }
 
@@ -212,47 +121,19 @@ function createShardCard() {
       ),
       html('td.number', formatCount(shard.payouts_at_risk)),
       html('td.number', formatCount(shard.pending_count)),
+      html('td.number', createPauseButton('Pause', [shard]), createResumeButton('Resume', [shard]), createSwitchoverButton(shard)),
     ),
   );
   return createCard(
     'Shards',
-    null,
-    createTable(['Shard', 'State', '>Epoch', ...sites, 'Lag', '>At risk', '>Pending'], rows),
+    [createPauseButton('Pause all', store.shards), createResumeButton('Resume all', store.shards)],
+    createTable(['Shard', 'State', '>Epoch', ...sites, 'Lag', '>At risk', '>Pending', ''], rows),
   );
-}
-
-function createPeerCard(title, peers, showCapacity) {
-  const rows = peers.map((peer) =>
-    html(
-      'tr',
-      html('td.code', peer.name),
-      html('td', peer.site),
-      html('td', createBadge(peer.state)),
-      html('td.number', `${peer.healthyCount} of ${peer.shardCount}`),
-      showCapacity && html('td.number', peer.state === 'unreachable' ? 'unknown' : `${peer.usedPercent}%`),
-    ),
-  );
-  const headings = ['Name', 'Site', 'State', '>Shards served', ...(showCapacity ? ['>Capacity used'] : [])];
-  const content = rows.length > 0 ? createTable(headings, rows) : createEmptyState('No primary reports any.');
-  return createCard(title, 'As the primaries see them', content);
 }
 
 export function mountOverviewPage(container) {
   return () => {
-    if (!store.shards) return updateChildren(container, createEmptyState('Loading…'));
-    const witnesses = summarizePeers('witnesses');
-    const gateways = summarizePeers('gateways');
-    const notices = [...listNotices([...witnesses, ...gateways])];
-    if (notices.length === 0 && store.incidents && store.errors.size === 0) {
-      notices.push({ tone: 'good', title: 'Nothing needs an operator' });
-    }
-    updateChildren(
-      container,
-      html('ul.notices', notices.map(createNotice)),
-      createTiles(),
-      html('div.columns', createLagCard(), createReadRoutingCard()),
-      createShardCard(),
-      html('div.columns', createPeerCard('Witnesses', witnesses, true), createPeerCard('Gateways', gateways, false)),
-    );
+    if (!store.health) return updateChildren(container, createEmptyState('Loading…'));
+    updateChildren(container, createHealthNotices(), createTiles(), html('div.columns', createLagCard(), createReadRoutingCard()), createShardCard());
   };
 }

@@ -1,8 +1,7 @@
-// One payout's evidence, and its resolution.
+// One payout's evidence.
 
-import { ApiError, postJson } from './api.js';
 import { createBadge, createFacts, createUserText } from './components.js';
-import { createCloseButton, createTextField, openActionDialog, openDialog } from './dialog.js';
+import { createCloseButton, openDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatDateTime, formatMoney } from './format.js';
 
@@ -19,11 +18,11 @@ const STATUS_EXPLANATIONS = {
   unresolved: 'The witnesses hold its key, account and amount, but no source has the request.',
 };
 
-export function isResolvable(payout) {
-  return payout.state === 'uncertain' || (payout.state === 'pending' && payout.gap?.status === 'unresolved');
+export function createStateBadges(payout) {
+  return [createBadge(payout.state), payout.late_receipt && createBadge('late_receipt')];
 }
 
-function listIdentityFacts(payout) {
+export function listIdentityFacts(payout) {
   return [
     ['Key', createUserText(payout.idempotency_key)],
     ['Account', createUserText(payout.account_id)],
@@ -64,36 +63,4 @@ export function openEvidenceDialog(payout) {
     ]),
     html('footer', createCloseButton('Close')),
   );
-}
-
-export function openResolveDialog(payout, onResolved) {
-  const stateField = html(
-    'label',
-    'What the bank confirmed',
-    html(
-      'select',
-      { name: 'state', required: true },
-      html('option', { value: '' }, 'Choose…'),
-      html('option', { value: 'paid' }, 'Paid'),
-      html('option', { value: 'declined' }, 'Declined'),
-      html('option', { value: 'cancelled' }, 'Never received, and will not be paid: cancel it'),
-    ),
-  );
-  openActionDialog({
-    title: 'Resolve payout',
-    description: [
-      createFacts(listIdentityFacts(payout)),
-      html('p', 'This is final. To pay a cancelled payout, submit a new key that names this one in "replaces".'),
-    ],
-    fields: [stateField, createTextField('bank_confirmation', "The bank's confirmation, such as a case number")],
-    submitLabel: 'Resolve',
-    async submit({ state, bank_confirmation, reason }) {
-      const { idempotency_key, account_id, version } = payout;
-      // The key goes in a body, because a browser would normalize the keys "." and ".." out of a path.
-      const resolutions = [{ idempotency_key, account_id, expected_version: version, state, bank_confirmation }];
-      const [result] = (await postJson('/v1/payout-resolutions', { reason, resolutions })).results;
-      if (result.error) throw new ApiError(result.error);
-      onResolved(result.payout);
-    },
-  });
 }

@@ -2,7 +2,7 @@
 
 import { postLedgerActions } from './api.js';
 import { createUserText } from './components.js';
-import { openActionDialog } from './dialog.js';
+import { createCheckbox, openActionDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatShards, sumBy } from './format.js';
 import { countOpenContradictions, getWithheldAccounts, needsKeys } from './incident-model.js';
@@ -19,10 +19,6 @@ function describeContradictions(ledgers) {
     unlistedCount > 0 &&
       html('p', `This also settles ${formatCount(unlistedCount)} that are not listed. Run payoutdb audit to see them.`),
   ];
-}
-
-function createCheckbox(name, value, ...label) {
-  return html('label.checkbox', html('input', { type: 'checkbox', name, value }), html('span', label));
 }
 
 function createForcedFields(ledgers) {
@@ -68,6 +64,9 @@ export function openSettlementDialog(ledgers) {
       throw new Error(`The keys would not reach the unavailable ${formatShards(missingShards)}. Cancel, and try later.`);
     }
     const targets = ledgers.filter((ledger) => contradicted.includes(ledger) || (ledger.forced && keys));
+    if (contradicted.length === 0 && !ledgers.some(needsKeys) && accounts.length === 0 && !(keys?.length > 0)) {
+      throw new Error('Select an account to release, or enter a key to withhold.');
+    }
     return postLedgerActions(targets, 'settle-contradictions', (ledger) => ({
       reason,
       // The count is the one that the dialog showed, so that a later contradiction is not accepted unseen.

@@ -4,10 +4,15 @@ import { getAllPages, getJson } from './api.js';
 import { groupIncidents } from './incident-model.js';
 
 const POLL_INTERVAL_MS = 1000;
+/** An assessment takes up to about 3 s while a process is failing. */
+const MAX_HEALTH_AGE_MS = 5000;
 export const HISTORY_MS = 300_000;
 
 export const store = {
   credential: null,
+  /** The reply of `/v1/health`, and the wall-clock time of its arrival, which advances while a phone sleeps. */
+  health: null,
+  healthAtMs: Date.now(),
   shards: null,
   incidents: null,
   /** The shards whose ledgers `incidents` lacks. */
@@ -22,10 +27,13 @@ export const store = {
 
 export const isOperator = () => store.credential.role === 'operator';
 
-/** Returns the highest staleness of the nodes with `role`, or null if none is known. */
-export function getLagMs(shard, role) {
-  const known = shard.nodes.filter((node) => node.role === role && node.staleness_ms !== null);
-  return known.length > 0 ? Math.max(...known.map((node) => node.staleness_ms)) : null;
+export const isOutOfDate = () => store.errors.has(loadHealth) || Date.now() - store.healthAtMs > MAX_HEALTH_AGE_MS;
+
+/** Returns the highest of `lagsMs`, or null if there is none or one is unknown. */
+export const getWorstLagMs = (lagsMs) => (lagsMs.length === 0 || lagsMs.includes(null) ? null : Math.max(...lagsMs));
+
+function getLagMs(shard, role) {
+  return getWorstLagMs(shard.nodes.filter((node) => node.role === role).map((node) => node.staleness_ms));
 }
 
 function appendSample(history, sample) {
@@ -34,7 +42,9 @@ function appendSample(history, sample) {
 }
 
 async function loadShards() {
-  store.shards = (await getAllPages('/v1/shards')).data;
+  store.health = await getJson('/v1/health');
+  store.healthAtMs = Date.now();
+  store.shards = store.health.shards;
   appendSample(store.lagHistory, {
     shards: store.shards.map((shard) => ({
       standbyLagMs: getLagMs(shard, 'standby'),
@@ -55,6 +65,9 @@ async function loadLedgers() {
 
 /** Polls in independent loops, so that an unavailable shard's ledgers do not delay the shard table. */
 export function startPolling(onChange) {
+  store.healthAtMs = Date.now();
+  // A router that hangs completes no poll.
+  setInterval(() => isOutOfDate() && onChange(), POLL_INTERVAL_MS / 2);
   for (const load of [loadShards, loadStatistics, loadLedgers]) {
     const poll = async () => {
       try {

@@ -25,25 +25,34 @@ public final class StaticFiles {
             "svg", "image/svg+xml",
             "yaml", "application/yaml");
     private static final List<String> CONSOLE_FILES = List.of(
+            "action-page.js",
             "api.js",
             "base.css",
             "chart.js",
             "charts.css",
+            "cluster-actions.js",
+            "cluster-page.js",
             "components.css",
             "components.js",
             "dialog.js",
             "dom.js",
             "export.js",
+            "filter-form.js",
             "format.js",
+            "health-notices.js",
             "icon.svg",
             "incident-model.js",
             "incident-page.js",
             "incident-steps.js",
             "list-pages.js",
+            "location.js",
             "main.js",
             "overview-page.js",
+            "paged-table.js",
+            "payout-actions.js",
             "payout-dialogs.js",
             "payout-table.js",
+            "phone.css",
             "settlement-dialog.js",
             "store.js");
 
@@ -74,6 +83,11 @@ public final class StaticFiles {
                 .putHeader("Referrer-Policy", "no-referrer")
                 .putHeader("Cache-Control", "no-cache");
         exchange.send(200, file.contentType(), file.content());
+    }
+
+    public void redirectToConsole(Exchange exchange) {
+        exchange.getRequest().response().putHeader("Location", "/console");
+        exchange.send(302, "text/plain; charset=utf-8", Buffer.buffer("The console is at /console.\n"));
     }
 
     private static StaticFile loadResource(String name) throws IOException {
