@@ -416,6 +416,10 @@ paths:
       summary: Export the ledgers that have this `incident_id`, by shard. Every shard must be available.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}, example: incident-s7-e3}
+        - name: key_or_account
+          in: query
+          description: Only the payouts with this key or account. Spaces around it are optional.
+          schema: {type: string}
         - $ref: '#/components/parameters/StatusFilter'
         - $ref: '#/components/parameters/StateFilter'
         - $ref: '#/components/parameters/ExportFormat'
@@ -566,6 +570,23 @@ paths:
           description: One page.
           headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/OperatorActionPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/health:
+    get:
+      operationId: getHealth
+      tags: [operations]
+      summary: Assess the cluster
+      description: >-
+        The router asks every process after the request arrives. It answers 200 whatever the result, and takes up to about
+        3 s while a process is failing.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The assessment of the answering router.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/router-statistics:
@@ -1150,6 +1171,44 @@ components:
         next_cursor: {$ref: '#/components/schemas/NextCursor'}
         unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
 
+    Health:
+      type: object
+      required: [status, router, conditions, owed, processes, shards]
+      properties:
+        status: {type: string, enum: [ok, warning, critical]}
+        router: {type: string}
+        conditions: {type: array, description: The most severe first., items: {$ref: '#/components/schemas/Condition'}}
+        owed:
+          type: object
+          required: [count, summary, totals, unavailable_shards]
+          properties:
+            count: {type: [integer, 'null'], description: Null if a shard is unavailable.}
+            summary: {type: string}
+            totals: {type: array, description: Of the available shards., items: {$ref: '#/components/schemas/Total'}}
+            unavailable_shards: {type: array, items: {type: integer}}
+        processes:
+          type: array
+          items:
+            type: object
+            required: [name, kind, site, reachable, version, url]
+            properties:
+              name: {type: string}
+              kind: {type: string, enum: [node, witness, gateway, router, coordinator]}
+              site: {type: string}
+              reachable: {type: boolean}
+              version: {type: [string, 'null']}
+              url: {type: [string, 'null'], description: The API of a router.}
+        shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+    Condition:
+      type: object
+      required: [code, severity, subjects, title, message, remedy]
+      properties:
+        code: {type: string, description: Stable. A later release may add codes., examples: [no_primary]}
+        severity: {type: string, enum: [info, warning, critical]}
+        subjects: {type: array, items: {type: string}, examples: [[shard 0, shard 1]]}
+        title: {type: string, description: The subjects as one phrase.}
+        message: {type: string}
+        remedy: {type: string}
     Site:
       type: object
       required: [site, lost, declared_by, version, declarations]
@@ -1233,7 +1292,7 @@ components:
           enum: [invalid_request, invalid_token, unauthenticated, forbidden, not_found, unknown_path,
                  method_not_allowed, request_timeout, idempotency_conflict, token_lost, version_conflict, precondition_failed,
                  request_too_large, headers_too_large, internal_error, staleness_budget_exceeded, token_not_reached,
-                 overloaded, shard_unavailable]
+                 overloaded, credentials_unavailable, shard_unavailable]
         detail: {type: string}
         outcome: {type: string, enum: [not_committed, unknown], description: Present if a write failed.}
         field: {type: string, description: The field that is invalid or in conflict.}

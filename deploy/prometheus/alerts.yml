@@ -1,85 +1,60 @@
-# Example Prometheus alert rules. Adjust the thresholds to your payroll volume.
+# Prometheus alert rules. Test them with: promtool test rules alerts.test.yml
 groups:
-  - name: payoutdb-payouts
+  # The routers' health assessment, which `payoutdb status` and the console show too.
+  - name: payoutdb-health
     rules:
-      - alert: PayoutdbLateReceipt
-        expr: payoutdb_node_late_receipts > 0
-        labels: {severity: page}
-        annotations:
-          summary: "The bank reported a payout of shard {{ $labels.shard }} after an operator had closed it with another result."
-      - alert: PayoutdbUncertainPayouts
-        expr: payoutdb_node_payouts_uncertain > 0
-        for: 5m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $value }} payouts of shard {{ $labels.shard }} may have reached the bank, and have no receipt."
-      - alert: PayoutdbUnresolvedPayouts
-        expr: payoutdb_node_payouts_unresolved > 0
-        for: 5m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $value }} payouts of shard {{ $labels.shard }} lack their bodies. Submit their payroll again."
-      - alert: PayoutdbLedgerAwaitsSignOff
-        expr: payoutdb_node_awaiting_sign_off == 1
+      - alert: PayoutdbProblem
+        expr: count by (code) (max by (code, subject) (payoutdb_health_condition{level="critical", code!~"uncertain_payouts|outbox_paused|site_declared_lost"}))
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Shard {{ $labels.shard }} pays nothing until its gap ledger is signed off."
-      - alert: PayoutdbOutboxPaused
-        expr: payoutdb_node_outbox_paused == 1
+          summary: "{{ $labels.code }} holds for {{ $value }} subjects. 'payoutdb status' and the console say what to do."
+      # Most uncertain payouts settle by themselves.
+      - alert: PayoutdbUncertainPayouts
+        expr: count by (code) (max by (code, subject) (payoutdb_health_condition{code="uncertain_payouts"}))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have payouts that may have reached the bank, and have no receipt."
+      # An operator chose these, and may have forgotten them.
+      - alert: PayoutdbOperatorOverride
+        expr: count by (code) (max by (code, subject) (payoutdb_health_condition{code=~"outbox_paused|site_declared_lost"}))
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "An operator paused the outbox of shard {{ $labels.shard }}."
-      - alert: PayoutdbSiteDeclaredLost
-        expr: max(payoutdb_coordinator_lost_sites) > 0
+          summary: "{{ $labels.code }} holds for {{ $value }} subjects. 'payoutdb status' and the console say what to do."
+      - alert: PayoutdbWarning
+        expr: count by (code) (max by (code, subject) (payoutdb_health_condition{level="warning", code!="site_declared_lost"}))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.code }} holds for {{ $value }} subjects. 'payoutdb status' and the console say what to do."
+      - alert: PayoutdbHealthUnknown
+        expr: absent(payoutdb_health_status)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No router reports the health of the cluster."
+      - alert: PayoutdbPayoutsUnpaid
+        expr: max by (state) (payoutdb_health_owed_payouts{state=~"declined|cancelled"}) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "A site is declared lost, so the witnesses keep no evidence for it. Withdraw that once it is back."
+          summary: "{{ $value }} {{ $labels.state }} payouts are still owed."
+  # Rates and thresholds. Adjust them to your payroll volume.
+  - name: payoutdb-trends
+    rules:
+      - alert: PayoutdbFailover
+        expr: changes((max by (shard) (payoutdb_node_epoch > 0))[10m:10s]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has a new epoch. Review its gap ledger."
       - alert: PayoutdbOutboxBacklog
         expr: payoutdb_node_payouts_pending > 10000
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} payouts of shard {{ $labels.shard }} wait for the bank."
-      - alert: PayoutdbNoGateway
-        expr: payoutdb_node_gateways_pulling == 0
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "No gateway pulls from shard {{ $labels.shard }}."
-      - alert: PayoutdbBankUnreachable
-        expr: payoutdb_gateway_provider_ready == 0
-        for: 2m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} has no connection to the bank."
-  - name: payoutdb-replication
-    rules:
-      - alert: PayoutdbShardWithoutPrimary
-        expr: max by (shard) (max_over_time(payoutdb_node_primary[1d])) unless max by (shard) (payoutdb_node_primary) == 1
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: "Shard {{ $labels.shard }} has no primary, and refuses writes."
-      - alert: PayoutdbFailover
-        expr: max by (shard) (payoutdb_node_epoch) > max by (shard) (payoutdb_node_epoch offset 10m)
-        labels: {severity: ticket}
-        annotations:
-          summary: "Shard {{ $labels.shard }} has a new epoch. Review its gap ledger."
-      - alert: PayoutdbWitnessDegraded
-        expr: payoutdb_node_witnesses_healthy < 3
-        for: 2m
-        labels: {severity: page}
-        annotations:
-          summary: "Shard {{ $labels.shard }} has {{ $value }} healthy witnesses. It needs 2 to commit and to fail over."
-      - alert: PayoutdbWitnessFilling
-        expr: payoutdb_witness_used_capacity_ratio > 0.5
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} cannot trim its journal, and refuses appends when it is full. Restore the lagging region."
       - alert: PayoutdbLargeGap
         expr: payoutdb_node_payouts_at_risk > 50000
         for: 2m
@@ -92,8 +67,6 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} refuses over 0.1% of reads."
-  - name: payoutdb-processes
-    rules:
       - alert: PayoutdbProcessDown
         expr: up{job="payoutdb"} == 0
         for: 2m
@@ -132,7 +105,7 @@ groups:
         expr: payoutdb_certificate_expiry_time_seconds - time() < 60 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 60 days."
+          summary: "The {{ $labels.purpose }} certificate of {{ $labels.instance }} expires within 60 days."
       - alert: PayoutdbPeerRejected
         expr: increase(payoutdb_transport_closed_connections_total{reason="rejected"}[10m]) > 10 or increase(payoutdb_transport_dropped_messages_total{reason="unauthorized"}[10m]) > 0
         labels: {severity: ticket}

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A list on the server. It is not a snapshot, and its cursors survive a failover. */
+/** A list on the server. It is not a snapshot, and its cursors survive every failover that discards no listed record. */
 public final class Listing<T> {
     /** The API's largest page size. */
     public static final int MAX_PAGE_SIZE = 10_000;

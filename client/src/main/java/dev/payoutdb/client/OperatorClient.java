@@ -64,8 +64,12 @@ public final class OperatorClient {
      * throughPosition}. Several ranges can be listed in parallel.
      */
     public Listing<Payout> listPayoutRange(int shard, long afterPosition, long throughPosition) {
-        String target = ApiRequest.addParameter("/v1/payouts", "after_position", afterPosition);
-        return createListing(ApiRequest.addParameter(target, "through_position", throughPosition), shard, Payout.class);
+        return openPayoutScan().listRange(shard, afterPosition, throughPosition);
+    }
+
+    /** Returns a scan for several ranges, which detects that positions have changed between them. */
+    public PayoutScan openPayoutScan() {
+        return new PayoutScan(executor);
     }
 
     /** Selects payouts for an export. A null filter matches all. */

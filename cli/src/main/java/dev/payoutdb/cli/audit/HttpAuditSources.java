@@ -2,6 +2,7 @@ package dev.payoutdb.cli.audit;
 
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutScan;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.ProviderClient;
 import java.io.IOException;
@@ -15,14 +16,16 @@ record HttpAuditSources(PayoutdbClient client, ProviderClient provider) implemen
     @Override
     public void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException {
         OperatorClient operator = client.createOperatorClient();
+        PayoutScan scan = operator.openPayoutScan();
         RangeScan.scanShards(
                 operator::listShards,
-                range -> operator.listPayoutRange(range.shard(), range.afterPosition(), range.throughPosition())
+                range -> scan.listRange(range.shard(), range.afterPosition(), range.throughPosition())
                         .forEachPage(
                                 Listing.PAYOUT_PAGE_SIZE,
                                 page -> pageConsumer.accept(page.stream()
                                         .map(AuditRecord::fromPayout)
                                         .toList())));
+        scan.verifyPositions();
     }
 
     @Override

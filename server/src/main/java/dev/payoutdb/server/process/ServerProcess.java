@@ -66,6 +66,7 @@ public final class ServerProcess {
         TopologySource topologySource = new TopologySource(file);
         ProcessSecrets secrets = ProcessSecrets.locate(file.resolveSecretsDirectory(topologyPath), name);
         PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        metrics.config().meterFilter(new MetricDescriptions());
         X509Certificate certificate = secrets.verify(topologySource.getTopology(), name);
         if (topologySource.isRevoked(certificate)) {
             throw new ConfigurationException(
@@ -97,6 +98,7 @@ public final class ServerProcess {
         }
         if (directory != null) {
             ProcessMetrics.register(metrics, directory);
+            new DiskSpaceMonitor(config.name(), directory::getUsableBytes, conditions).start();
         }
         ExecutorService blockingExecutor = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("blocking-", 0).daemon().factory());

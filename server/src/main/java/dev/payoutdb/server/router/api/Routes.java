@@ -53,6 +53,7 @@ final class Routes {
         table.addResolutionRoutes(new ResolutionEndpoints(client, router));
         table.addClusterRoutes(new ClusterEndpoints(environment, client));
         table.addGet("/v1/health", OPERATOR_READ, new HealthEndpoint(environment, health)::getHealth);
+        table.addGet("/", PUBLIC, files::redirectToConsole);
         files.getPaths().forEach(path -> table.addGet(path, PUBLIC, files::serve));
         return List.copyOf(table.routes);
     }
@@ -132,7 +133,14 @@ final class Routes {
     private void addExportRoutes(ExportEndpoints endpoints) {
         addGet("/v1/payout-export", OPERATOR_READ, endpoints::exportPayouts, "state", SHARD, FORMAT);
         addGet("/v1/gap-ledgers/{id}/export", OPERATOR_READ, endpoints::exportLedger, "status", "state", FORMAT);
-        addGet("/v1/incidents/{id}/export", OPERATOR_READ, endpoints::exportIncident, "status", "state", FORMAT);
+        addGet(
+                "/v1/incidents/{id}/export",
+                OPERATOR_READ,
+                endpoints::exportIncident,
+                "status",
+                "state",
+                "key_or_account",
+                FORMAT);
     }
 
     private void addResolutionRoutes(ResolutionEndpoints endpoints) {

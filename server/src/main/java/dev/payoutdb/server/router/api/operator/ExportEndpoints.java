@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Problem;
@@ -157,11 +158,28 @@ public final class ExportEndpoints {
         if (filter.getState() != PayoutState.PAYOUT_STATE_UNSPECIFIED) {
             notes.add("only state " + JsonValues.getLabel(filter.getState()));
         }
+        String search = exchange.getQuery().getString("key_or_account");
+        if (search != null) {
+            notes.add("only one key or account");
+        }
         PayoutExport.Format format = exchange.getQuery()
                 .getEnum("format", List.of(PayoutExport.Format.values()))
                 .orElse(PayoutExport.Format.CSV);
         PayoutExport export =
                 new PayoutExport(format, notes, client.getTopology().getShardMap());
-        new ExportStream(exchange, client, export, ranges).start();
+        new ExportStream(
+                        exchange,
+                        client,
+                        export,
+                        ranges,
+                        payout -> search == null
+                                || hasKeyOrAccount(payout, search)
+                                || hasKeyOrAccount(payout, search.strip()))
+                .start();
+    }
+
+    private static boolean hasKeyOrAccount(StoredPayout payout, String text) {
+        return payout.getEvidence().getIdempotencyKey().equals(text)
+                || payout.getEvidence().getAccountId().equals(text);
     }
 }

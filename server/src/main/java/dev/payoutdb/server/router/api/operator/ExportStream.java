@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Streams the payouts of consecutive ranges as one reply. It requests several ranges ahead, because a page costs a round
@@ -33,10 +34,17 @@ final class ExportStream {
     private final Exchange exchange;
     private final AdminClient client;
     private final PayoutExport export;
+    private final Predicate<StoredPayout> selector;
     private final Iterator<Range> ranges;
     private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
 
-    ExportStream(Exchange exchange, AdminClient client, PayoutExport export, List<Range> ranges) {
+    ExportStream(
+            Exchange exchange,
+            AdminClient client,
+            PayoutExport export,
+            List<Range> ranges,
+            Predicate<StoredPayout> selector) {
+        this.selector = selector;
         this.exchange = exchange;
         this.client = client;
         this.export = export;
@@ -75,7 +83,7 @@ final class ExportStream {
         range.scan()
                 .findRemainder(reply)
                 .ifPresent(remainder -> pendingPages.addFirst(requestPage(new Range(remainder, range.filter()))));
-        writeSlices(reply.getPayoutsList());
+        writeSlices(reply.getPayoutsList().stream().filter(selector).toList());
     }
 
     private void writeSlices(List<StoredPayout> payouts) throws IOException {

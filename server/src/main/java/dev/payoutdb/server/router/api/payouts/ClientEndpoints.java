@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.PayoutPage;
 import dev.payoutdb.server.router.ReadOptions;
@@ -191,19 +192,31 @@ public final class ClientEndpoints {
         String listName = "account " + accountId;
         int limit = exchange.getQuery().getLimit();
         exchange.reserveItems(limit);
-        String cursor = Cursors.decode(listName, exchange.getQuery());
-        ReadOptions options = createReadOptions(exchange);
+        Topology topology = environment.getTopology();
+        int shard = topology.getShardMap().getAccountShard(accountId);
+        AccountCursor cursor = AccountCursor.parse(Cursors.decode(listName, exchange.getQuery()));
+        ReadOptions options = cursor.constrainRead(createReadOptions(exchange), topology.getClusterId(), shard);
         Consumer<Response<PayoutPage>> callback = createReadCallback(exchange, page -> {
             exchange.reserveLargePayouts(page.payouts().stream());
             String nextKey = page.nextCursor();
-            String nextCursor = nextKey == null ? null : Cursors.encode(listName, nextKey);
+            String nextCursor = nextKey == null
+                    ? null
+                    : Cursors.encode(
+                            listName,
+                            new AccountCursor(
+                                            nextKey,
+                                            exchange.getToken().getPoints(shard).getLast())
+                                    .format());
             exchange.replyArray(
                     "data",
                     page.payouts(),
                     payoutWriter::write,
                     json -> json.writeStringField("next_cursor", nextCursor));
         });
-        admitRead(exchange, limit, () -> router.listAccountPayouts(accountId, cursor, limit, options, callback));
+        admitRead(
+                exchange,
+                limit,
+                () -> router.listAccountPayouts(accountId, cursor.nextKey(), limit, options, callback));
     }
 
     private static String getAccountId(Exchange exchange) throws InvalidPayoutException {
