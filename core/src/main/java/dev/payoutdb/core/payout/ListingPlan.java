@@ -5,6 +5,8 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import java.util.List;
 
@@ -17,11 +19,38 @@ public record ListingPlan(List<Index> indexes) {
     public enum Index {
         POSITIONS,
         PENDING,
-        AWAITING_RECEIPT
+        AWAITING_RECEIPT,
+        FAILED,
+        CONFLICTS,
+        PAY_RUN
     }
 
     public static ListingPlan createForShard(PayoutListing filter) {
-        return new ListingPlan(List.of(selectIndex(filter.getState())));
+        if (filter.getConflict()) {
+            return new ListingPlan(List.of(Index.CONFLICTS));
+        }
+        Index stateIndex = selectIndex(filter.getState());
+        if (!filter.getOwed() || stateIndex != Index.POSITIONS) {
+            return new ListingPlan(List.of(stateIndex));
+        }
+        return new ListingPlan(
+                filter.getState() == PayoutState.PAYOUT_STATE_UNSPECIFIED
+                        ? List.of(Index.PENDING, Index.AWAITING_RECEIPT, Index.FAILED)
+                        : List.of(Index.FAILED));
+    }
+
+    /** Reads the pay run's own index, unless the shard's indexes by state, with {@code shardOwedCount} entries, are smaller. */
+    public static ListingPlan createForPayRun(PayoutListing filter, StoredPayRun run, long shardOwedCount) {
+        boolean mayMatch = (!filter.getConflict() || run.getConflictCount() > 0)
+                && (filter.getOwed() ? run.getOwedTotalsList() : run.getTotalsList())
+                        .stream().anyMatch(total -> matches(filter, total.getState(), filter.getGapStatus()));
+        if (!mayMatch) {
+            return new ListingPlan(List.of());
+        }
+        ListingPlan shardPlan = createForShard(filter);
+        return shardPlan.indexes.contains(Index.POSITIONS) || run.getPayoutCount() <= shardOwedCount
+                ? new ListingPlan(List.of(Index.PAY_RUN))
+                : shardPlan;
     }
 
     /** The ledger's totals tell in which states the matches are, also for a filter that names only a gap status. */
@@ -36,6 +65,14 @@ public record ListingPlan(List<Index> indexes) {
                 .distinct()
                 .toList();
         return new ListingPlan(indexes.contains(Index.POSITIONS) ? List.of(Index.POSITIONS) : indexes);
+    }
+
+    public static boolean matches(PayoutListing filter, StoredPayoutOrBuilder payout) {
+        return matches(filter, payout.getState(), payout.getGapStatus())
+                && (filter.getPayRunId().isEmpty()
+                        || filter.getPayRunId().equals(payout.getEvidence().getPayRunId()))
+                && (!filter.getOwed() || PayoutOutcomes.isOwed(payout))
+                && (!filter.getConflict() || payout.getConflictOpen());
     }
 
     public static boolean matches(PayoutListing filter, PayoutState state, GapStatus gapStatus) {

@@ -1,20 +1,25 @@
 package dev.payoutdb.server.node.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.payoutdb.core.payout.ListingPlan;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.ChangeListing;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.node.state.ChangeIndex;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
-import java.util.Comparator;
 import java.util.List;
 
 /** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
@@ -36,6 +41,7 @@ public final class AdminListings {
             case LIST_LEDGERS ->
                 state.getLedgers().getAll().forEach(ledger -> reply.addLedgers(AdminResults.createView(ledger)));
             case LIST_PAYOUTS -> listPayouts(request.getListPayouts(), reply);
+            case LIST_CHANGES -> listChanges(request.getListChanges(), reply);
             case LIST_ACTIONS -> listActions(request.getListActions(), reply);
             default ->
                 reply.setResult(
@@ -69,9 +75,8 @@ public final class AdminListings {
             reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
             return;
         }
-        ListingPlan plan = ledger == null
-                ? ListingPlan.createForShard(listing)
-                : ListingPlan.createForLedger(listing, ledger.toStored());
+        ListingPlan plan =
+                ledger == null ? createShardPlan(listing) : ListingPlan.createForLedger(listing, ledger.toStored());
         long throughPosition = listing.hasThroughPosition() ? listing.getThroughPosition() : Long.MAX_VALUE;
         long position = listing.getAfterPosition();
         if (ledger != null) {
@@ -81,13 +86,13 @@ public final class AdminListings {
         }
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
         long byteCount = 0;
-        for (IndexEntry entry : scanIndexes(plan, position, throughPosition, MAX_PAGE_ROWS)) {
+        for (IndexEntry entry : scanIndexes(listing, plan, position, throughPosition, MAX_PAGE_ROWS)) {
             position = entry.position();
             StoredPayout payout = state.getPayout(entry.idempotencyKey());
             long listedPosition = ledger == null
                     ? payout.getCommitPosition()
                     : PayoutRules.getEntryPosition(payout, ledger.getEpoch());
-            if (listedPosition == position && ListingPlan.matches(listing, payout.getState(), payout.getGapStatus())) {
+            if (listedPosition == position && ListingPlan.matches(listing, payout)) {
                 reply.addPayouts(payout).addPayoutPositions(position);
                 byteCount += payout.getSerializedSize();
                 if (reply.getPayoutsCount() == limit || byteCount >= MAX_PAGE_BYTES) {
@@ -95,29 +100,73 @@ public final class AdminListings {
                 }
             }
         }
-        if (!scanIndexes(plan, position, throughPosition, 1).isEmpty()) {
+        if (!scanIndexes(listing, plan, position, throughPosition, 1).isEmpty()) {
             reply.setNextPosition(position);
         }
     }
 
+    private ListingPlan createShardPlan(PayoutListing listing) {
+        if (listing.getPayRunId().isEmpty()) {
+            return ListingPlan.createForShard(listing);
+        }
+        return ListingPlan.createForPayRun(
+                listing,
+                requireNonNullElse(
+                        state.getPayRuns().findPayRun(listing.getPayRunId()), StoredPayRun.getDefaultInstance()),
+                state.getOwedTotals().stream().mapToLong(Total::getCount).sum());
+    }
+
+    private void listChanges(ChangeListing listing, AdminReply.Builder reply) {
+        if (!state.isReadable()) {
+            reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
+            return;
+        }
+        long endIndex = ChangeIndex.getEndIndex(state.getApplied().getPosition());
+        long index = listing.getLimit() == 0 ? endIndex : Math.min(findSurvivingIndex(listing), endIndex);
+        long byteCount = 0;
+        for (IndexEntry entry : state.getChanges().scanChanges(index, MAX_PAGE_ROWS)) {
+            index = entry.position();
+            StoredPayout payout = state.getPayout(entry.idempotencyKey());
+            if (ChangeIndex.isCurrent(entry, payout)) {
+                reply.addPayouts(payout).addPayoutPositions(index);
+                byteCount += payout.getSerializedSize();
+                if (reply.getPayoutsCount() >= listing.getLimit() || byteCount >= MAX_PAGE_BYTES) {
+                    break;
+                }
+            }
+        }
+        reply.setNextPosition(index)
+                .setMoreChanges(!state.getChanges().scanChanges(index, 1).isEmpty());
+    }
+
+    /** Moves a cursor back to where this log diverges from the one that it was read from, after a forced failover. */
+    private long findSurvivingIndex(ChangeListing listing) {
+        boolean isEpochLost = state.getLedgers().find(listing.getEpoch()) == null;
+        long sharedPosition = isEpochLost ? 0 : state.getApplied().getPosition();
+        for (Ledger ledger : state.getLedgers().getAll()) {
+            if (ledger.getEpoch() > listing.getEpoch()) {
+                sharedPosition = Math.min(sharedPosition, ledger.getEndPosition());
+            } else if (isEpochLost) {
+                // The lost epoch may have begun anywhere in the last epoch before it.
+                sharedPosition = ledger.getEndPosition();
+            }
+        }
+        return Math.clamp(listing.getAfterIndex(), 0, ChangeIndex.getEndIndex(sharedPosition));
+    }
+
     /** Returns the next entries of the plan's indexes, merged: at most {@code limit}, and none only at the end. */
-    private List<IndexEntry> scanIndexes(ListingPlan plan, long afterPosition, long throughPosition, int limit) {
+    private List<IndexEntry> scanIndexes(
+            PayoutListing listing, ListingPlan plan, long afterPosition, long throughPosition, int limit) {
         List<List<IndexEntry>> pages = plan.indexes().stream()
                 .map(index -> switch (index) {
                     case POSITIONS -> state.scanPositions(afterPosition, throughPosition, limit);
                     case PENDING -> state.scanPending(afterPosition, limit);
                     case AWAITING_RECEIPT -> state.scanAwaitingReceipt(afterPosition, limit);
+                    case FAILED -> state.scanFailed(afterPosition, limit);
+                    case CONFLICTS -> state.scanConflicts(afterPosition, limit);
+                    case PAY_RUN -> state.getPayRuns().scanPayouts(listing.getPayRunId(), afterPosition, limit);
                 })
-                .filter(page -> !page.isEmpty())
                 .toList();
-        // An index may have further entries after its page, which another index's page must not skip.
-        long completePosition =
-                pages.stream().mapToLong(page -> page.getLast().position()).reduce(throughPosition, Math::min);
-        return pages.stream()
-                .flatMap(List::stream)
-                .filter(entry -> entry.position() <= completePosition)
-                .sorted(Comparator.comparingLong(IndexEntry::position))
-                .limit(limit)
-                .toList();
+        return IndexEntry.mergePages(pages, throughPosition, limit);
     }
 }

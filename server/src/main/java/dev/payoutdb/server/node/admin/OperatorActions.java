@@ -7,15 +7,10 @@ import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
-import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.Resolution;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.Ledger;
-import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,11 +24,13 @@ import java.util.function.Supplier;
 public final class OperatorActions {
     private final ShardState state;
     private final CommitLog commitLog;
+    private final PayoutActions payoutActions;
     private final PauseOrder pauseOrder;
 
     public OperatorActions(ShardState state, CommitLog commitLog, PauseOrder pauseOrder) {
         this.state = state;
         this.commitLog = commitLog;
+        payoutActions = new PayoutActions(state, commitLog);
         this.pauseOrder = pauseOrder;
     }
 
@@ -52,7 +49,10 @@ public final class OperatorActions {
 
     private Supplier<AdminResult.Builder> beginAction(OperatorAction action, OperatorActionList list) {
         return switch (action.getActionCase()) {
-            case RESOLVE -> beginResolve(action);
+            case RESOLVE -> payoutActions.beginResolution(action);
+            case SETTLE_CONFLICT -> payoutActions.beginSettlement(action);
+            case CANCEL_IDEMPOTENCY_KEY -> payoutActions.beginCancellation(action);
+            case WRITE_OFF_IDEMPOTENCY_KEY -> payoutActions.beginWriteOff(action);
             case SET_OUTBOX_PAUSED -> beginOutboxAction(action, list);
             case SIGN_OFF_LEDGER_EPOCH ->
                 beginLedgerAction(
@@ -78,7 +78,8 @@ public final class OperatorActions {
                 appendAction(action);
                 yield AdminResult::newBuilder;
             }
-            case ACTION_NOT_SET ->
+            // A pay run is cancelled by a PayRunRequest.
+            case CANCEL_PAY_RUN_ID, ACTION_NOT_SET ->
                 () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
         };
     }
@@ -136,42 +137,6 @@ public final class OperatorActions {
             return AdminResults.create(failure.isEmpty() ? Code.OK : Code.PRECONDITION_FAILED, failure)
                     .setLedger(AdminResults.createView(ledger));
         };
-    }
-
-    private Supplier<AdminResult.Builder> beginResolve(OperatorAction action) {
-        Resolution resolution = action.getResolve();
-        StoredPayout before = state.findPayout(resolution.getIdempotencyKey());
-        if (before == null) {
-            return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");
-        }
-        if (!List.of(PayoutState.PAID, PayoutState.DECLINED, PayoutState.CANCELLED)
-                .contains(resolution.getState())) {
-            return () -> AdminResults.create(Code.PRECONDITION_FAILED, "state must be paid, declined or cancelled.");
-        }
-        if (before.getVersion() == resolution.getExpectedVersion() && PayoutRules.isResolvable(before)) {
-            appendAction(action);
-        }
-        return () -> describeResolution(action, state.getPayout(resolution.getIdempotencyKey()));
-    }
-
-    /** Reports success also for a repetition of the action that closed {@code payout}. */
-    private static AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
-        Resolution resolution = action.getResolve();
-        AdminResult.Builder result = AdminResult.newBuilder().setPayout(payout);
-        if (isRepetition(action, payout.getResolvedBy())
-                && payout.getState() == resolution.getState()
-                && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
-            return result;
-        }
-        if (payout.getVersion() != resolution.getExpectedVersion()) {
-            return result.setCode(Code.VERSION_CONFLICT)
-                    .setMessage("expected_version=%d, but the payout has version=%d."
-                            .formatted(resolution.getExpectedVersion(), payout.getVersion()));
-        }
-        return result.setCode(Code.PRECONDITION_FAILED)
-                .setMessage(
-                        "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
-                                .formatted(payout.getState().name().toLowerCase(Locale.ROOT)));
     }
 
     private long appendAction(OperatorAction action) {

@@ -4,20 +4,20 @@ import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
 
-/** Applies the records that move a payout toward the bank: batches, outcomes, receipts and resolutions. */
+/** Applies the records that move a payout toward the bank: batches and their outcomes. */
 final class OutboxTransitions {
     private final ShardState state;
     private final PayoutUpdater updater;
+    private final ResultTransitions results;
 
-    OutboxTransitions(ShardState state, PayoutUpdater updater) {
+    OutboxTransitions(ShardState state, PayoutUpdater updater, ResultTransitions results) {
         this.state = state;
         this.updater = updater;
+        this.results = results;
     }
 
     /** Admits only the members that are sendable now, because earlier records may have overtaken the primary's choice. */
@@ -31,8 +31,11 @@ final class OutboxTransitions {
             if (!PayoutRules.isSendable(payout)) {
                 continue;
             }
+            Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
             if (state.ledgers.isAccountWithheld(payout.getEvidence().getAccountId())) {
                 withholdContradicted(key, stamp);
+            } else if (runCancellation != null) {
+                updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, runCancellation));
             } else {
                 updater.setBatchPosition(payout, stamp.position(), stamp);
                 admitted.addIdempotencyKeys(key);
@@ -46,7 +49,8 @@ final class OutboxTransitions {
     }
 
     void applyOutcome(BatchOutcome outcome, RecordStamp stamp) {
-        outcome.getReceiptsList().forEach(receipt -> applyReceipt(receipt, stamp));
+        outcome.getReceiptsList().forEach(receipt -> results.applyReceipt(receipt, stamp));
+        outcome.getConflictsList().forEach(conflict -> results.applyConflict(conflict, stamp));
         long batchPosition = outcome.getBatchPosition();
         switch (outcome.getDisposition()) {
             case RECEIPTS_ONLY -> {}
@@ -104,8 +108,14 @@ final class OutboxTransitions {
         }
         if (payout.getState() == PayoutState.CANCELLED
                 || payout.getState() == PayoutState.PAID
-                || payout.getState() == PayoutState.DECLINED) {
+                || payout.getState() == PayoutState.DECLINED
+                || payout.getConflictingReceiptsCount() > 0) {
             updater.setBatchPosition(payout, 0, stamp);
+            return;
+        }
+        Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
+        if (runCancellation != null) {
+            updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, runCancellation));
             return;
         }
         PayoutState next = state.replacesPaidPayout(payout.getEvidence()) ? PayoutState.CANCELLED : PayoutState.PENDING;
@@ -113,48 +123,6 @@ final class OutboxTransitions {
             updater.setBatchPosition(payout, 0, stamp);
         } else {
             updater.update(payout, stamp, row -> row.setState(next).setBatchPosition(0));
-        }
-    }
-
-    private void applyReceipt(Receipt receipt, RecordStamp stamp) {
-        StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
-        if (!payout.getReceiptId().isEmpty()) {
-            return;
-        }
-        PayoutState result = receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID;
-        boolean isFinal = payout.getState() == PayoutState.PAID || payout.getState() == PayoutState.DECLINED;
-        boolean isLate = payout.hasResolvedBy() && payout.getState() != result;
-        updater.update(
-                payout,
-                stamp,
-                row -> row.setState(isFinal ? payout.getState() : result)
-                        .setReceiptId(receipt.getReceiptId())
-                        .setLateReceipt(isLate));
-        if (result == PayoutState.PAID) {
-            cancelUnsentReplacement(payout, stamp);
-        }
-    }
-
-    /** Stops the newest payout in the chain of replacements of {@code original}, which turned out to be paid. */
-    private void cancelUnsentReplacement(StoredPayoutOrBuilder original, RecordStamp stamp) {
-        StoredPayoutOrBuilder replacement = original;
-        while (!replacement.getReplacedBy().isEmpty()) {
-            replacement = state.getPayoutView(replacement.getReplacedBy());
-            if (PayoutRules.isProvenUnsent(replacement)) {
-                updater.update(replacement, stamp, row -> row.setState(PayoutState.CANCELLED));
-            }
-        }
-    }
-
-    void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
-        StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
-        if (payout.getVersion() == resolution.getExpectedVersion() && PayoutRules.isResolvable(payout)) {
-            updater.update(
-                    payout,
-                    stamp,
-                    row -> row.setState(resolution.getState())
-                            .setResolvedBy(operator)
-                            .setBankConfirmation(resolution.getBankConfirmation()));
         }
     }
 }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,16 @@ final class PackedRows {
 
     /** Returns copies of the rows, one at a time. Another thread may read rows meanwhile. */
     Iterator<Mutation> iterateInKeyOrder() {
+        IntArrayList offsets = listOffsets();
+        offsets.sort(this::compareKeys);
+        return Iterators.transform(offsets.iterator(), entry -> new Mutation(copyKey(entry), copyValue(entry)));
+    }
+
+    void forEachKey(Consumer<byte[]> consumer) {
+        listOffsets().intStream().mapToObj(this::copyKey).forEach(consumer);
+    }
+
+    private IntArrayList listOffsets() {
         IntArrayList offsets = new IntArrayList(usedSlotCount);
         int offset = 0;
         while (offset < entries.position()) {
@@ -82,8 +93,7 @@ final class PackedRows {
             }
             offset = getKeyEnd(offset) + entries.getInt(offset + VALUE_LENGTH_OFFSET);
         }
-        offsets.sort(this::compareKeys);
-        return Iterators.transform(offsets.iterator(), entry -> new Mutation(copyKey(entry), copyValue(entry)));
+        return offsets;
     }
 
     /** Removes all rows. It keeps the arrays if they were well used, so that a steady load allocates none. */

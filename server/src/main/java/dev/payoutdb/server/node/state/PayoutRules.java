@@ -1,9 +1,15 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerMembership;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What a payout's row allows. */
 public final class PayoutRules {
@@ -24,6 +30,30 @@ public final class PayoutRules {
                 || (isProvenUnsent(payout) && payout.getGapStatus() == GapStatus.UNRESOLVED);
     }
 
+    /** Returns why an operator may not record {@code result} for the payout. */
+    public static Optional<String> findResolutionRefusal(StoredPayoutOrBuilder payout, PayoutState result) {
+        if (!isResolvable(payout)
+                && !(result == PayoutState.CANCELLED && PayoutOutcomes.isDeclinedWithoutReceipt(payout))) {
+            return Optional.of(
+                    "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
+                            .formatted(payout.getState().name().toLowerCase(Locale.ROOT)));
+        }
+        return result == PayoutState.PAID
+                ? Optional.empty()
+                : PayoutOutcomes.findPayingConflict(payout).map(PayoutOutcomes::describePayingConflict);
+    }
+
+    /** Returns whether the payout's receipt says declined. A returned payout was paid on arrival. */
+    public static boolean isDeclinedOnArrival(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.DECLINED && !payout.hasBankReturn();
+    }
+
+    /** Returns whether a conflict with {@code receiptId} would add nothing to the payout's row. */
+    public static boolean isConflictRecorded(StoredPayoutOrBuilder payout, String receiptId) {
+        return ResultTransitions.findConflictIndex(payout, receiptId) >= 0
+                || (payout.hasBankReturn() && payout.getReceiptId().equals(receiptId));
+    }
+
     /** Returns whether the payout is uncertain, or was uncertain when an operator closed it and still has no receipt. */
     static boolean isAwaitingReceipt(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.UNCERTAIN
@@ -41,5 +71,24 @@ public final class PayoutRules {
             }
         }
         return 0;
+    }
+
+    /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, may be paid. */
+    static boolean replacesPaidPayout(
+            PayoutEvidence replacement, Function<String, @Nullable StoredPayoutOrBuilder> payoutFinder) {
+        String key = replacement.getReplaces();
+        while (!key.isEmpty()) {
+            StoredPayoutOrBuilder original = payoutFinder.apply(key);
+            if (original == null || PayoutOutcomes.mayBePaid(original)) {
+                return original != null;
+            }
+            key = original.getEvidence().getReplaces();
+        }
+        return false;
+    }
+
+    /** Returns whether release 0.3.0 or an earlier one created the payout. */
+    static boolean isOfFormatVersion1(StoredPayoutOrBuilder payout) {
+        return payout.getEvidence().getPaymentHash().isEmpty();
     }
 }

@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
@@ -15,29 +14,6 @@ import java.util.function.Consumer;
 
 /** The one path by which a payout's row changes. It keeps the account, the ledgers and the indexes in step. */
 final class PayoutUpdater {
-
-    /** The properties of a row on which the indexes, the counters and the totals depend. */
-    private record Summary(
-            PayoutState state,
-            GapStatus gapStatus,
-            int ledgerCount,
-            int bodyBytes,
-            boolean isAwaitingReceipt,
-            boolean isOpenUnresolved,
-            boolean hasLateReceipt) {
-        static final Summary ABSENT = create(StoredPayout.getDefaultInstance());
-
-        static Summary create(StoredPayoutOrBuilder payout) {
-            return new Summary(
-                    payout.getState(),
-                    payout.getGapStatus(),
-                    payout.getLedgersCount(),
-                    payout.getBody().size(),
-                    PayoutRules.isAwaitingReceipt(payout),
-                    payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy(),
-                    payout.getLateReceipt());
-        }
-    }
 
     private final ShardState state;
     private final List<PayoutEvidence> finishedPayouts = new ArrayList<>();
@@ -62,15 +38,19 @@ final class PayoutUpdater {
         tables.payouts.add(evidence.getIdempotencyKey(), payout);
         tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
         tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
-        updateAggregates(Summary.ABSENT, payout, stamp);
+        updateAggregates(PayoutSummary.ABSENT, payout, stamp);
     }
 
     /** Applies {@code change} to fields that clients see, which gives the payout and its account a new version. */
     void update(StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         StoredPayout.Builder payout = openForUpdate(current);
-        Summary before = Summary.create(payout);
+        PayoutSummary before = PayoutSummary.create(payout);
         change.accept(payout);
         setVersion(payout, stamp);
+        // A failover changes no payout's result, and must not pay for an entry for each payout of its gap.
+        if (before.gapStatus() == payout.getGapStatus() && before.ledgerCount() == payout.getLedgersCount()) {
+            state.tables.changes.recordUpdate(payout, stamp.position());
+        }
 
         PayoutEvidence evidence = payout.getEvidence();
         requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
@@ -95,8 +75,20 @@ final class PayoutUpdater {
     /** Moves a payout into a batch, or out of one with {@code batchPosition} 0. Clients see no change. */
     void setBatchPosition(StoredPayoutOrBuilder current, long batchPosition, RecordStamp stamp) {
         StoredPayout.Builder payout = openForUpdate(current);
-        Summary before = Summary.create(payout);
+        PayoutSummary before = PayoutSummary.create(payout);
         updateAggregates(before, payout.setBatchPosition(batchPosition), stamp);
+    }
+
+    /** Records whether an earlier payout in the chain of replacements may be paid. */
+    void setReplacesPaidPayout(StoredPayoutOrBuilder current, boolean replacesPaid, RecordStamp stamp) {
+        if (!PayoutRules.isOfFormatVersion1(current)) {
+            update(current, stamp, row -> row.setReplacesPaidPayout(replacesPaid));
+            return;
+        }
+        // The migration sets this field without a new version, and all nodes must agree on the version.
+        StoredPayout.Builder payout = openForUpdate(current);
+        PayoutSummary before = PayoutSummary.create(payout);
+        updateAggregates(before, payout.setReplacesPaidPayout(replacesPaid), stamp);
     }
 
     /** Returns the mutable row of {@code current}, which must be the payout's present row. */
@@ -112,8 +104,18 @@ final class PayoutUpdater {
                 .setUpdatedAtMs(Math.max(payout.getUpdatedAtMs(), stamp.timestampMs()));
     }
 
-    private void updateAggregates(Summary before, StoredPayout.Builder payout, RecordStamp stamp) {
-        Summary after = Summary.create(payout);
+    private void updateAggregates(PayoutSummary before, StoredPayout.Builder payout, RecordStamp stamp) {
+        PayoutSummary after = PayoutSummary.create(payout);
+        if (!after.equals(before)) {
+            updateTotals(before, after, payout);
+            updateIndexes(before, after, payout);
+        }
+        for (StateListener listener : state.getListeners()) {
+            listener.onPayoutChanged(payout, stamp.position());
+        }
+    }
+
+    private void updateTotals(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
         for (int index = 0; index < after.ledgerCount(); index++) {
             TotalSet totals =
                     state.ledgers.getForUpdate(payout.getLedgers(index).getLedgerEpoch()).totals;
@@ -122,30 +124,28 @@ final class PayoutUpdater {
             }
             totals.add(payout.getEvidence(), after.state(), after.gapStatus(), 1);
         }
-        StateTables tables = state.tables;
-        int pendingChange =
-                computeCountChange(before.state() == PayoutState.PENDING, after.state() == PayoutState.PENDING);
-        updateIndex(tables.pending, pendingChange, payout);
-        updateIndex(
-                tables.awaitingReceipt,
-                computeCountChange(before.isAwaitingReceipt(), after.isAwaitingReceipt()),
-                payout);
-        StateHeader.Builder header = tables.header;
-        header.setPendingCount(header.getPendingCount() + pendingChange);
-        header.setUncertainCount(header.getUncertainCount()
-                + computeCountChange(before.state() == PayoutState.UNCERTAIN, after.state() == PayoutState.UNCERTAIN));
-        header.setUnresolvedCount(
-                header.getUnresolvedCount() + computeCountChange(before.isOpenUnresolved(), after.isOpenUnresolved()));
-        header.setLateReceiptCount(
-                header.getLateReceiptCount() + computeCountChange(before.hasLateReceipt(), after.hasLateReceipt()));
-        for (StateListener listener : state.getListeners()) {
-            listener.onPayoutChanged(payout, stamp.position());
-        }
+        before.addIfOwed(state.tables.owedTotals, payout.getEvidence(), -1);
+        after.addIfOwed(state.tables.owedTotals, payout.getEvidence(), 1);
+        state.tables.payRuns.movePayout(payout, before, after);
     }
 
-    /** Returns 1 if a condition became true, -1 if it became false, and otherwise 0. */
-    private static int computeCountChange(boolean before, boolean after) {
-        return Boolean.compare(after, before);
+    private void updateIndexes(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
+        StateTables tables = state.tables;
+        int pendingChange = after.computeChange(before, summary -> summary.state() == PayoutState.PENDING);
+        int conflictChange = after.computeChange(before, PayoutSummary::hasOpenConflict);
+        updateIndex(tables.pending, pendingChange, payout);
+        updateIndex(tables.awaitingReceipt, after.computeChange(before, PayoutSummary::isAwaitingReceipt), payout);
+        updateIndex(tables.failed, after.computeChange(before, PayoutSummary::needsReplacement), payout);
+        updateIndex(tables.conflicts, conflictChange, payout);
+        StateHeader.Builder header = tables.header;
+        header.setPendingCount(header.getPendingCount() + pendingChange);
+        header.setConflictCount(header.getConflictCount() + conflictChange);
+        header.setUncertainCount(header.getUncertainCount()
+                + after.computeChange(before, summary -> summary.state() == PayoutState.UNCERTAIN));
+        header.setUnresolvedCount(
+                header.getUnresolvedCount() + after.computeChange(before, PayoutSummary::isOpenUnresolved));
+        header.setLateReceiptCount(
+                header.getLateReceiptCount() + after.computeChange(before, PayoutSummary::hasLateReceipt));
     }
 
     private static void updateIndex(KeyIndex index, int change, StoredPayoutOrBuilder payout) {

@@ -137,6 +137,10 @@ final class PositionTable<V> implements WriteBackTable {
     }
 
     private byte[] encodeKey(long position) {
+        return encodeKey(prefix, position);
+    }
+
+    static byte[] encodeKey(byte prefix, long position) {
         return ByteBuffer.allocate(1 + Long.BYTES).put(prefix).putLong(position).array();
     }
 

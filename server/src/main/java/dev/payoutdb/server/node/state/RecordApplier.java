@@ -28,6 +28,8 @@ import java.util.function.Supplier;
 final class RecordApplier {
     private final ShardState state;
     private final PayoutUpdater updater;
+    private final ResultTransitions results;
+    private final CancellationTransitions cancellations;
     private final OutboxTransitions outbox;
     private final LedgerTransitions ledgers;
     private final UnexplainedReceiptTransitions unexplained;
@@ -35,7 +37,9 @@ final class RecordApplier {
     RecordApplier(ShardState state) {
         this.state = state;
         updater = new PayoutUpdater(state);
-        outbox = new OutboxTransitions(state, updater);
+        results = new ResultTransitions(state, updater);
+        cancellations = new CancellationTransitions(state, updater);
+        outbox = new OutboxTransitions(state, updater, results);
         unexplained = new UnexplainedReceiptTransitions(state, outbox);
         ledgers = new LedgerTransitions(state, updater, outbox);
     }
@@ -75,6 +79,9 @@ final class RecordApplier {
                 case UNEXPLAINED_RECEIPT -> unexplained.applyFinding(record.getUnexplainedReceipt(), stamp);
                 case RECEIPT_LOG_PROGRESS -> state.getUnexplainedReceipts().setProgress(record.getReceiptLogProgress());
                 case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
+                case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
+                case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
+                case MANIFEST_UPDATE -> state.tables.manifests.applyUpdate(record.getManifestUpdate());
                 case KIND_NOT_SET ->
                     throw new IllegalStateException(
                             "The record at position=%d is from a newer release".formatted(stamp.position()));
@@ -115,12 +122,17 @@ final class RecordApplier {
             updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
             if (state.replacesPaidPayout(evidence)) {
                 // A late receipt overtook the replacement.
-                payout.setState(PayoutState.CANCELLED);
+                payout.setState(PayoutState.CANCELLED).setReplacesPaidPayout(true);
             }
         }
         if (evidence.getForcedLedgerEpoch() != 0) {
             // Its receipt follows in the next record. Until then it must not look unsent.
             ledgers.addForcedEntry(payout.setState(PayoutState.UNCERTAIN), stamp);
+        }
+        // If the payout is not cancellable yet, the batch that would admit it cancels it.
+        Attribution runCancellation = state.tables.payRuns.findCancellation(evidence);
+        if (runCancellation != null && state.isCancellable(payout)) {
+            CancellationTransitions.markCancelled(payout, runCancellation);
         }
         updater.insert(payout, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
@@ -136,7 +148,13 @@ final class RecordApplier {
                         .build());
         Attribution operator = action.getAttribution();
         switch (action.getActionCase()) {
-            case RESOLVE -> outbox.applyResolution(action.getResolve(), operator, stamp);
+            case RESOLVE -> results.applyResolution(action.getResolve(), operator, stamp);
+            case SETTLE_CONFLICT -> results.applySettlement(action.getSettleConflict(), operator, stamp);
+            case CANCEL_IDEMPOTENCY_KEY ->
+                cancellations.cancelPayout(action.getCancelIdempotencyKey(), operator, stamp);
+            case CANCEL_PAY_RUN_ID -> state.tables.payRuns.cancelPayRun(action.getCancelPayRunId(), operator);
+            case WRITE_OFF_IDEMPOTENCY_KEY ->
+                cancellations.writeOffPayout(action.getWriteOffIdempotencyKey(), operator, stamp);
             case SET_OUTBOX_PAUSED -> {
                 state.tables.header.setOutboxPaused(action.getSetOutboxPaused());
                 if (action.getSetOutboxPaused()) {

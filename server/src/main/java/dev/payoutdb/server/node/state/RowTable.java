@@ -2,15 +2,21 @@ package dev.payoutdb.server.node.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -28,7 +34,17 @@ final class RowTable<M, I> implements WriteBackTable {
             Function<I, M> thawer,
             Function<I, byte[]> encoder,
             Function<byte[], I> decoder,
-            ToIntFunction<M> weigher) {}
+            ToIntFunction<M> weigher) {
+        /** Returns the codec of rows that are replaced as a whole. */
+        static <T extends MessageLite> Codec<T, T> createForMessage(Parser<T> parser) {
+            return new Codec<>(
+                    Function.identity(),
+                    Function.identity(),
+                    MessageLite::toByteArray,
+                    bytes -> Protos.parse(parser, bytes),
+                    MessageLite::getSerializedSize);
+        }
+    }
 
     /** A row that is being read ahead. {@code row} stays null if the store has none. */
     private static final class Slot<I> {
@@ -208,6 +224,33 @@ final class RowTable<M, I> implements WriteBackTable {
         return load;
     }
 
+    /**
+     * Returns the next keys after {@code afterKey} that begin with {@code keyPrefix}, in the order of their bytes. There are
+     * fewer than {@code limit} only at the end.
+     */
+    List<String> scanKeys(String keyPrefix, String afterKey, int limit) {
+        byte[] startKey = encodeKey(afterKey.isEmpty() ? keyPrefix : afterKey + '\0');
+        byte[] endKey = encodeKey(keyPrefix);
+        // UTF-8 has no byte 0xff.
+        endKey[endKey.length - 1]++;
+        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        Consumer<byte[]> collector = key -> {
+            if (Arrays.compareUnsigned(key, startKey) >= 0
+                    && Arrays.compareUnsigned(key, keys.size() < limit ? endKey : keys.last()) < 0
+                    && keys.add(key)
+                    && keys.size() > limit) {
+                keys.removeLast();
+            }
+        };
+        store.scan(startKey, endKey, limit).forEach(row -> collector.accept(row.key()));
+        frozenPacked.forEachKey(collector);
+        packed.forEachKey(collector);
+        Iterables.concat(frozen.keySet(), dirty.keySet()).forEach(key -> collector.accept(encodeKey(key)));
+        return keys.stream()
+                .map(key -> new String(key, 1, key.length - 1, StandardCharsets.UTF_8))
+                .toList();
+    }
+
     /** Accounts for a row of the open generation that has grown. */
     void addDirtyBytes(int byteCount) {
         dirtyBytes += byteCount;
@@ -251,6 +294,10 @@ final class RowTable<M, I> implements WriteBackTable {
     }
 
     private byte[] encodeKey(String key) {
+        return encodeKey(prefix, key);
+    }
+
+    static byte[] encodeKey(char prefix, String key) {
         return (prefix + key).getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.ReceiptConflict;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.storage.kv.CachingKeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ public final class ShardState implements StateView {
     private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
     /** Holds about 500,000 accounts with short IDs. */
     private static final int ACCOUNT_CACHE_BYTES = 32 << 20;
+
+    private static final int REPORTED_CONFLICT_COUNT = 5;
 
     private final KeyValueStore store;
     private final String clusterId;
@@ -189,17 +193,59 @@ public final class ShardState implements StateView {
         return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
     }
 
-    /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, is paid. */
+    /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, may be paid. */
     public boolean replacesPaidPayout(PayoutEvidence replacement) {
-        StoredPayoutOrBuilder original = findReplacedPayout(replacement);
-        while (original != null && original.getState() != PayoutState.PAID) {
-            original = findReplacedPayout(original.getEvidence());
-        }
-        return original != null;
+        return PayoutRules.replacesPaidPayout(replacement, this::findPayoutView);
     }
 
     public UnexplainedReceipts getUnexplainedReceipts() {
         return tables.unexplainedReceipts;
+    }
+
+    /**
+     * Returns why a payout that this log shows as unsent may have been sent: an open ledger has not yet been compared with
+     * the bank's receipts, or they contradict it.
+     */
+    public Optional<String> findIncompleteHistoryCause() {
+        return ledgers.areAllSignedOff()
+                ? Optional.empty()
+                : ledgers.getOpen().stream()
+                        .flatMap(ledger -> ledger.getSignOffBlockers().stream())
+                        .findFirst();
+    }
+
+    /** Returns whether {@code payout} is certain not to have reached the bank, under its own key or a replacement's. */
+    public boolean isCancellable(StoredPayoutOrBuilder payout) {
+        return PayoutRules.isProvenUnsent(payout)
+                && !ledgers.isAccountWithheld(payout.getEvidence().getAccountId())
+                && findIncompleteHistoryCause().isEmpty();
+    }
+
+    /** Returns the payouts that are still owed, by currency and state. Their gap status is unresolved or unset. */
+    public List<Total> getOwedTotals() {
+        return reloading ? List.of() : tables.owedTotals.toTotals();
+    }
+
+    /** Returns the oldest few payouts with an open conflict, each with its replacement. */
+    public List<ReceiptConflict> listFirstConflicts() {
+        return scanConflicts(0, REPORTED_CONFLICT_COUNT).stream()
+                .map(entry -> ReceiptConflict.newBuilder()
+                        .setIdempotencyKey(entry.idempotencyKey())
+                        .setReplacedBy(getPayoutView(entry.idempotencyKey()).getReplacedBy())
+                        .build())
+                .toList();
+    }
+
+    public PayRunTable getPayRuns() {
+        return tables.payRuns;
+    }
+
+    public ManifestTable getManifests() {
+        return tables.manifests;
+    }
+
+    public ChangeIndex getChanges() {
+        return tables.changes;
     }
 
     public LedgerBook getLedgers() {
@@ -234,6 +280,21 @@ public final class ShardState implements StateView {
     /** Returns the next payouts for which a receipt may still appear, and none only at the end. */
     public List<IndexEntry> scanAwaitingReceipt(long afterPosition, int limit) {
         return tables.awaitingReceipt.scan(afterPosition, limit);
+    }
+
+    /** Returns the next failed payouts that need a replacement, and none only at the end. */
+    public List<IndexEntry> scanFailed(long afterPosition, int limit) {
+        return tables.failed.scan(afterPosition, limit);
+    }
+
+    /** Returns the next payouts with an open conflict, and none only at the end. */
+    public List<IndexEntry> scanConflicts(long afterPosition, int limit) {
+        return tables.conflicts.scan(afterPosition, limit);
+    }
+
+    /** Returns the next claimed keys that begin with {@code prefix}, and fewer than {@code limit} only at the end. */
+    public List<String> scanClaimedKeys(String prefix, String afterKey, int limit) {
+        return tables.claims.scanKeys(prefix, afterKey, limit);
     }
 
     /** Returns the position after which only the newest {@code count} operator actions follow. */

@@ -22,7 +22,8 @@ final class StateMigration {
     private static final int PAGE_BYTES = 1 << 20;
 
     /** The conversions from version 1 to version 2, in order. */
-    private static final List<Step> STEPS = List.of((_, header) -> header.setHistory(Histories.UNIDENTIFIED));
+    private static final List<Step> STEPS =
+            List.of(PayoutResultMigration::migrateResults, (_, header) -> header.setHistory(Histories.UNIDENTIFIED));
 
     /**
      * One conversion. It must accept rows that it has already converted. Nodes migrate at different log positions, so its

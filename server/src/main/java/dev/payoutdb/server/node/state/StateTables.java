@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -24,6 +25,11 @@ final class StateTables {
     static final byte[] HEADER_KEY = {'z'};
 
     static final char ACCOUNT_PREFIX = 'a';
+    static final char CONFLICT_PREFIX = 'd';
+    static final char FAILED_PREFIX = 'f';
+    static final char LEDGER_PREFIX = 'l';
+    static final char PAYOUT_PREFIX = 'p';
+    static final char ACTION_PREFIX = 'x';
 
     // Estimates of the heap that a changed row takes, with its key and without a body.
     private static final int ACCOUNT_BYTES = 200;
@@ -41,6 +47,16 @@ final class StateTables {
     /** The keys of payouts for which a receipt may still appear, by commit position. */
     final KeyIndex awaitingReceipt;
 
+    /** The keys of failed payouts that need a replacement, by commit position. */
+    final KeyIndex failed;
+
+    /** The keys of payouts with an open conflict, by commit position. */
+    final KeyIndex conflicts;
+
+    final ChangeIndex changes;
+    final PayRunTable payRuns;
+    final ManifestTable manifests;
+    final TotalSet owedTotals;
     final PositionTable<StoredBatch> batches;
     final PositionTable<StoredLedger> ledgers;
     final PositionTable<StoredOperatorAction> actions;
@@ -72,11 +88,11 @@ final class StateTables {
                         _ -> CLAIM_BYTES));
         positions = new PositionIndex(store, 'i');
         ledgers = new PositionTable<>(
-                store, 'l', StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
+                store, LEDGER_PREFIX, StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
         pending = new KeyIndex(new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString));
         payouts = new RowTable<>(
                 store,
-                'p',
+                PAYOUT_PREFIX,
                 new RowTable.Codec<>(
                         StoredPayout.Builder::build,
                         StoredPayout::toBuilder,
@@ -89,12 +105,25 @@ final class StateTables {
                 new KeyIndex(new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString));
         actions = new PositionTable<>(
                 store,
-                'x',
+                ACTION_PREFIX,
                 StoredOperatorAction::toByteArray,
                 bytes -> Protos.parse(StoredOperatorAction.parser(), bytes));
+
         header = readHeader(store, clusterId, shard);
+        owedTotals = new TotalSet(header.getOwedTotalsList());
+        header.clearOwedTotals();
         unexplainedReceipts = new UnexplainedReceipts(store, 'v', 'w', header);
-        tables = List.of(
+        failed = new KeyIndex(
+                new PositionTable<>(store, FAILED_PREFIX, StateTables::encodeString, StateTables::decodeString));
+        conflicts = new KeyIndex(
+                new PositionTable<>(store, CONFLICT_PREFIX, StateTables::encodeString, StateTables::decodeString));
+        changes = new ChangeIndex(positions, new PositionIndex(store, 'g'));
+        manifests = new ManifestTable(store, 'k', 'm');
+        payRuns = new PayRunTable(store, 'r', 's');
+        tables = Lists.newArrayList(
+                failed.getTable(),
+                conflicts.getTable(),
+                changes.getTable(),
                 accounts,
                 batches,
                 claims,
@@ -106,6 +135,8 @@ final class StateTables {
                 unexplainedReceipts.getRowTable(),
                 unexplainedReceipts.getIndexTable(),
                 actions);
+        tables.addAll(manifests.getTables());
+        tables.addAll(payRuns.getTables());
     }
 
     private static StateHeader.Builder readHeader(KeyValueStore store, String clusterId, int shard) {
@@ -148,7 +179,9 @@ final class StateTables {
     Iterable<Mutation> freezeGeneration() {
         List<Iterable<Mutation>> generations =
                 tables.stream().map(WriteBackTable::freezeGeneration).toList();
-        Mutation frozenHeader = new Mutation(HEADER_KEY, header.build().toByteArray());
+        Mutation frozenHeader = new Mutation(
+                HEADER_KEY,
+                header.clone().addAllOwedTotals(owedTotals.toTotals()).build().toByteArray());
         return Iterables.concat(Iterables.concat(generations), List.of(frozenHeader));
     }
 

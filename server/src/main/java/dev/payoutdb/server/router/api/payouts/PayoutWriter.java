@@ -3,6 +3,9 @@ package dev.payoutdb.server.router.api.payouts;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -47,8 +50,15 @@ public final class PayoutWriter {
         json.writeNumberField("epoch", payout.getCommitEpoch());
         json.writeNumberField("position", payout.getCommitPosition());
         json.writeEndObject();
+        json.writeBooleanField("owed", PayoutOutcomes.isOwed(payout));
+        writeStringIfPresent(json, "pay_run_id", evidence.getPayRunId());
+        writeStringIfPresent(json, "submitted_by", evidence.getSubmittedBy());
         writeLocation(json, payout, shard);
         writeResolution(json, payout);
+        writeBankResult(json, payout);
+        writeAttributionIfPresent(json, "cancellation", payout.getCancelledBy());
+        writeAttributionIfPresent(json, "write_off", payout.getWrittenOffBy());
+        writeAttributionIfPresent(json, "conflict_settlement", payout.getConflictSettledBy());
     }
 
     private static void writeBody(JsonGenerator json, StoredPayout payout) throws IOException {
@@ -92,14 +102,56 @@ public final class PayoutWriter {
         if (payout.hasResolvedBy()) {
             json.writeObjectFieldStart("resolution");
             JsonValues.writeAttributionFields(json, payout.getResolvedBy());
+            json.writeStringField("state", JsonValues.getLabel(payout.getResolvedState()));
             json.writeStringField("bank_confirmation", payout.getBankConfirmation());
             json.writeEndObject();
         }
-        if (!payout.getReplacedBy().isEmpty()) {
-            json.writeStringField("replaced_by", payout.getReplacedBy());
+        writeStringIfPresent(json, "replaced_by", payout.getReplacedBy());
+    }
+
+    private static void writeBankResult(JsonGenerator json, StoredPayout payout) throws IOException {
+        writeStringIfPresent(json, "decline_code", payout.getDeclineCode());
+        if (payout.hasBankReturn()) {
+            json.writeObjectFieldStart("return");
+            json.writeStringField("receipt_id", payout.getBankReturn().getReceiptId());
+            JsonValues.writeOptionalString(json, "code", payout.getBankReturn().getCode());
+            JsonValues.writeTime(json, "recorded_at", payout.getBankReturn().getRecordedAtMs());
+            json.writeEndObject();
         }
         if (payout.getLateReceipt()) {
             json.writeBooleanField("late_receipt", true);
+        }
+        if (payout.getConflictOpen()) {
+            json.writeBooleanField("conflict", true);
+        }
+        if (payout.getConflictingReceiptsCount() > 0) {
+            JsonValues.writeArray(
+                    json, "conflicting_receipts", payout.getConflictingReceiptsList(), PayoutWriter::writeConflict);
+        }
+    }
+
+    private static void writeConflict(JsonGenerator json, ConflictingReceipt conflict) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("receipt_id", conflict.getReceiptId());
+        json.writeStringField("explanation", conflict.getExplanation());
+        json.writeBooleanField("declined", conflict.getDeclined());
+        json.writeBooleanField("reversed", conflict.getReversed());
+        JsonValues.writeOptionalNumber(
+                json, "amount_minor", !conflict.getCurrency().isEmpty(), conflict.getAmountMinor());
+        JsonValues.writeOptionalString(json, "currency", conflict.getCurrency());
+        json.writeEndObject();
+    }
+
+    private static void writeStringIfPresent(JsonGenerator json, String name, String value) throws IOException {
+        if (!value.isEmpty()) {
+            json.writeStringField(name, value);
+        }
+    }
+
+    private static void writeAttributionIfPresent(JsonGenerator json, String name, Attribution attribution)
+            throws IOException {
+        if (!attribution.getActor().isEmpty()) {
+            JsonValues.writeAttribution(json, name, attribution);
         }
     }
 

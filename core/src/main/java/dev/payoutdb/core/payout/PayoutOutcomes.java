@@ -1,0 +1,88 @@
+package dev.payoutdb.core.payout;
+
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What a payout's row says about its money. */
+public final class PayoutOutcomes {
+    private PayoutOutcomes() {}
+
+    /** Returns whether the payout is paid, or a conflicting receipt may have moved money under its key. */
+    public static boolean mayBePaid(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.PAID
+                || findPayingConflict(payout).isPresent();
+    }
+
+    /** Returns the first conflicting receipt that is neither declined nor reversed. */
+    public static Optional<ConflictingReceipt> findPayingConflict(StoredPayoutOrBuilder payout) {
+        for (int index = 0; index < payout.getConflictingReceiptsCount(); index++) {
+            ConflictingReceipt conflict = payout.getConflictingReceipts(index);
+            if (!conflict.getDeclined() && !conflict.getReversed()) {
+                return Optional.of(conflict);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether the worker still waits for this payout, or for a replacement of it. */
+    public static boolean isOwed(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.PENDING
+                || payout.getState() == PayoutState.UNCERTAIN
+                || needsReplacement(payout);
+    }
+
+    /** Returns whether the payout failed, and nobody has replaced or withdrawn it. */
+    public static boolean needsReplacement(StoredPayoutOrBuilder payout) {
+        return endsUnpaidChain(payout) && !payout.hasCancelledBy() && !payout.hasWrittenOffBy();
+    }
+
+    /** Returns whether the payout was cancelled on request or written off, and is neither paid nor replaced. */
+    public static boolean isWithdrawn(StoredPayoutOrBuilder payout) {
+        return (payout.hasCancelledBy() || payout.hasWrittenOffBy()) && endsUnpaidChain(payout);
+    }
+
+    private static boolean endsUnpaidChain(StoredPayoutOrBuilder payout) {
+        return isDeclinedOrCancelled(payout)
+                && payout.getReplacedBy().isEmpty()
+                && !payout.getReplacesPaidPayout()
+                && !mayBePaid(payout);
+    }
+
+    private static boolean isDeclinedOrCancelled(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.DECLINED || payout.getState() == PayoutState.CANCELLED;
+    }
+
+    /** Returns whether only an operator's record, and no receipt, says that the payout is declined. */
+    public static boolean isDeclinedWithoutReceipt(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.DECLINED
+                && payout.getReceiptId().isEmpty();
+    }
+
+    /** Returns why no new payout may name {@code original} in {@code replaces}. */
+    public static Optional<String> findReplacementRefusal(StoredPayoutOrBuilder original) {
+        if (!isDeclinedOrCancelled(original)) {
+            return Optional.of("Only a cancelled, declined or returned payout can be replaced. This one has state=%s."
+                    .formatted(original.getState().name().toLowerCase(Locale.ROOT)));
+        }
+        if (!original.getReplacedBy().isEmpty()) {
+            return Optional.of(
+                    "The payout already has a replacement: replaced_by=%s.".formatted(original.getReplacedBy()));
+        }
+        if (original.getReplacesPaidPayout()) {
+            return Optional.of("The payout replaces one that the bank has paid, so it needs no replacement.");
+        }
+        if (isDeclinedWithoutReceipt(original)) {
+            return Optional.of(
+                    "The bank has no receipt of this decline. If it confirms that it will never pay the payout, resolve it as cancelled, and then replace it.");
+        }
+        return findPayingConflict(original).map(PayoutOutcomes::describePayingConflict);
+    }
+
+    public static String describePayingConflict(ConflictingReceipt conflict) {
+        return "The bank may have paid this key: see receipt_id=%s in conflicting_receipts. If the bank confirms that it moved no money, settle the conflict with receipts_reversed first."
+                .formatted(conflict.getReceiptId());
+    }
+}

@@ -1,0 +1,108 @@
+package dev.payoutdb.server.node.admin;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.KeyCount;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayRunReply;
+import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Answers a router's requests about this shard's part of a pay run and of its manifest. */
+public final class PayRunHandler {
+    private static final int KEYS_PER_COUNT = 10_000;
+
+    private final ShardState state;
+    private final CommitLog commitLog;
+    private final PayRunCanceller canceller;
+
+    public PayRunHandler(ShardContext context, Scope scope, CommitLog commitLog) {
+        state = context.getState();
+        this.commitLog = commitLog;
+        canceller = new PayRunCanceller(context, scope, commitLog);
+    }
+
+    public void handleRequest(PayRunRequest request, Consumer<AdminReply.Builder> onComplete) {
+        Consumer<Supplier<PayRunReply.Builder>> sendReply = content -> onComplete.accept(findRefusal(request)
+                .map(refusal -> AdminReply.newBuilder().setResult(refusal))
+                .orElseGet(() -> AdminReply.newBuilder()
+                        .setResult(AdminResult.getDefaultInstance())
+                        .setApplied(state.getApplied())
+                        .setPayRun(content.get())));
+        if (findRefusal(request).isPresent()) {
+            sendReply.accept(PayRunReply::newBuilder);
+            return;
+        }
+        String payRunId = request.getPayRunId();
+        switch (request.getOperationCase()) {
+            case READ_TOTALS, OPERATION_NOT_SET -> sendReply.accept(() -> readTotals(payRunId));
+            case CANCEL ->
+                canceller.cancelPayRun(
+                        payRunId, request.getCancel(), () -> sendReply.accept(() -> readTotals(payRunId)));
+            case READ_MANIFEST -> sendReply.accept(() -> readManifest(payRunId));
+            case UPDATE_MANIFEST ->
+                commitLog.awaitApplied(
+                        commitLog.append(LogRecord.newBuilder()
+                                .setManifestUpdate(
+                                        request.getUpdateManifest().toBuilder().setPayRunId(payRunId))),
+                        () -> sendReply.accept(() -> readManifest(payRunId)));
+            case LOOK_UP_KEYS ->
+                sendReply.accept(
+                        () -> findNewKeys(payRunId, request.getLookUpKeys().getIdempotencyKeysList()));
+            case COUNT_KEYS -> sendReply.accept(() -> countKeys(request.getCountKeys()));
+        }
+    }
+
+    private Optional<AdminResult.Builder> findRefusal(PayRunRequest request) {
+        if (!state.isReadable() || (request.hasUpdateManifest() && !commitLog.acceptsWrites())) {
+            return Optional.of(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling or overloaded."));
+        }
+        if (request.hasUpdateManifest() || (request.hasReadTotals() && state.areClaimsComplete())) {
+            return Optional.empty();
+        }
+        // Each remaining answer relies on the absence of a batch, a payout or a key.
+        return PayoutActions.findCancellationRefusal(state);
+    }
+
+    private PayRunReply.Builder readTotals(String payRunId) {
+        StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
+        PayRunReply.Builder reply = PayRunReply.newBuilder();
+        return run == null ? reply : reply.setPayRun(run.toBuilder().clearOpenPage());
+    }
+
+    private PayRunReply.Builder readManifest(String payRunId) {
+        return PayRunReply.newBuilder()
+                .setManifest(state.getManifests().getManifest(payRunId))
+                .setMayLackManifest(state.getLedgers().getAll().stream()
+                        .anyMatch(ledger ->
+                                ledger.isForced() || !ledger.getStart().hasHistory()));
+    }
+
+    /** A claimed key has been submitted, so submitting it again pays nobody a second time. */
+    private PayRunReply.Builder findNewKeys(String payRunId, List<String> keys) {
+        PayRunReply.Builder reply = PayRunReply.newBuilder();
+        for (int index = 0; index < keys.size(); index++) {
+            if (!state.getManifests().containsKey(payRunId, keys.get(index))
+                    && state.findClaim(keys.get(index)) == null) {
+                reply.addNewKeyIndexes(index);
+            }
+        }
+        return reply;
+    }
+
+    private PayRunReply.Builder countKeys(KeyCount count) {
+        List<String> keys = state.scanClaimedKeys(count.getPrefix(), count.getAfterKey(), KEYS_PER_COUNT);
+        return PayRunReply.newBuilder()
+                .setKeyCount(keys.size())
+                .setNextKey(keys.size() < KEYS_PER_COUNT ? "" : keys.getLast());
+    }
+}

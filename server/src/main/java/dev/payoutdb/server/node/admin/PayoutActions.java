@@ -1,0 +1,164 @@
+package dev.payoutdb.server.node.admin;
+
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.server.node.state.ShardState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Commits the actions that concern one payout. Each result is read from the payout's row after the action is applied. */
+final class PayoutActions {
+    private static final List<PayoutState> FINAL_STATES =
+            List.of(PayoutState.PAID, PayoutState.DECLINED, PayoutState.CANCELLED);
+
+    private final ShardState state;
+    private final CommitLog commitLog;
+
+    PayoutActions(ShardState state, CommitLog commitLog) {
+        this.state = state;
+        this.commitLog = commitLog;
+    }
+
+    Supplier<AdminResult.Builder> beginResolution(OperatorAction action) {
+        Resolution resolution = action.getResolve();
+        if (!FINAL_STATES.contains(resolution.getState())) {
+            return () -> createRefusal("state must be paid, declined or cancelled.");
+        }
+        return beginAction(
+                action,
+                resolution.getIdempotencyKey(),
+                payout -> payout.getVersion() == resolution.getExpectedVersion()
+                        && PayoutRules.findResolutionRefusal(payout, resolution.getState())
+                                .isEmpty(),
+                payout -> describeResolution(action, payout));
+    }
+
+    /** Reports success also for a repetition of the action that closed {@code payout}. */
+    private static AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
+        Resolution resolution = action.getResolve();
+        if (action.getAttribution().equals(payout.getResolvedBy())
+                && payout.getState() == resolution.getState()
+                && !payout.getConflictOpen()
+                && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
+            return AdminResult.newBuilder();
+        }
+        Optional<String> refusal = PayoutRules.findResolutionRefusal(payout, resolution.getState());
+        return payout.getVersion() == resolution.getExpectedVersion() && refusal.isPresent()
+                ? createRefusal(refusal.get())
+                : createVersionConflict(resolution.getExpectedVersion(), payout);
+    }
+
+    Supplier<AdminResult.Builder> beginSettlement(OperatorAction action) {
+        ConflictSettlement settlement = action.getSettleConflict();
+        Predicate<StoredPayout> hasEffect = payout -> payout.getConflictOpen()
+                || (settlement.getReceiptsReversed()
+                        && PayoutOutcomes.findPayingConflict(payout).isPresent());
+        return beginAction(
+                action,
+                settlement.getIdempotencyKey(),
+                hasEffect.and(payout -> payout.getVersion() == settlement.getExpectedVersion()),
+                payout -> {
+                    if (hasEffect.test(payout)) {
+                        return createVersionConflict(settlement.getExpectedVersion(), payout);
+                    }
+                    return action.getAttribution().equals(payout.getConflictSettledBy())
+                            ? AdminResult.newBuilder()
+                            : createRefusal("The payout has no open conflict.");
+                });
+    }
+
+    Supplier<AdminResult.Builder> beginCancellation(OperatorAction action) {
+        Optional<AdminResult.Builder> refusal = findCancellationRefusal(state);
+        if (refusal.isPresent()) {
+            return refusal::get;
+        }
+        return beginAction(action, action.getCancelIdempotencyKey(), state::isCancellable, this::describeCancellation);
+    }
+
+    /** Returns the refusal of every cancellation while the log may lack a batch that was sent. */
+    static Optional<AdminResult.Builder> findCancellationRefusal(ShardState state) {
+        return state.findIncompleteHistoryCause()
+                .map(cause -> AdminResults.create(
+                        Code.NOT_PRIMARY, "The shard cannot tell yet which payouts were sent. " + cause));
+    }
+
+    private AdminResult.Builder describeCancellation(StoredPayout payout) {
+        Optional<ConflictingReceipt> conflict = PayoutOutcomes.findPayingConflict(payout);
+        if (conflict.isPresent()) {
+            return createRefusal(PayoutOutcomes.describePayingConflict(conflict.get()));
+        }
+        if (payout.getState() == PayoutState.CANCELLED) {
+            return payout.hasResolvedBy()
+                    ? createRefusal(
+                            "An operator has already closed the payout. It will not be sent again, but may have been sent before.")
+                    : AdminResult.newBuilder();
+        }
+        if (state.isCancellable(payout)) {
+            return AdminResults.create(
+                    Code.NOT_PRIMARY, "The payout returned to the outbox during the request. Send it again.");
+        }
+        if (PayoutRules.isProvenUnsent(payout)) {
+            return findCancellationRefusal(state)
+                    .orElseGet(() -> createRefusal(
+                            "The payout's account is withheld, because the bank may have paid a replacement."));
+        }
+        return createRefusal(
+                payout.getState() == PayoutState.PENDING
+                        ? "Too late to cancel: the payout is being sent to the bank."
+                        : "Too late to cancel: the payout has state=%s."
+                                .formatted(payout.getState().name().toLowerCase(Locale.ROOT)));
+    }
+
+    Supplier<AdminResult.Builder> beginWriteOff(OperatorAction action) {
+        return beginAction(
+                action,
+                action.getWriteOffIdempotencyKey(),
+                PayoutOutcomes::needsReplacement,
+                payout -> action.getAttribution().equals(payout.getWrittenOffBy())
+                        ? AdminResult.newBuilder()
+                        : createRefusal("Only a declined or cancelled payout that is still owed can be written off."));
+    }
+
+    private Supplier<AdminResult.Builder> beginAction(
+            OperatorAction action,
+            String idempotencyKey,
+            Predicate<StoredPayout> isNeeded,
+            Function<StoredPayout, AdminResult.Builder> describeResult) {
+        StoredPayout before = state.findPayout(idempotencyKey);
+        if (before == null) {
+            return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");
+        }
+        if (isNeeded.test(before)) {
+            commitLog.append(LogRecord.newBuilder().setOperatorAction(action));
+        }
+        return () -> {
+            StoredPayout after = state.getPayout(idempotencyKey);
+            return describeResult.apply(after).setPayout(after);
+        };
+    }
+
+    private static AdminResult.Builder createRefusal(String message) {
+        return AdminResults.create(Code.PRECONDITION_FAILED, message);
+    }
+
+    private static AdminResult.Builder createVersionConflict(long expectedVersion, StoredPayout payout) {
+        return AdminResults.create(
+                Code.VERSION_CONFLICT,
+                "The payout has changed since it was read: expected_version=%d, but it has version=%d. Review it again."
+                        .formatted(expectedVersion, payout.getVersion()));
+    }
+}

@@ -1,0 +1,50 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.PayRunSweep;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+
+/**
+ * Applies the records that withdraw payouts. Whether a payout is still unsent is decided here, in log order, so either
+ * its cancellation or its batch takes effect.
+ */
+final class CancellationTransitions {
+    private final ShardState state;
+    private final PayoutUpdater updater;
+
+    CancellationTransitions(ShardState state, PayoutUpdater updater) {
+        this.state = state;
+        this.updater = updater;
+    }
+
+    void cancelPayout(String idempotencyKey, Attribution requester, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
+        if (state.isCancellable(payout)) {
+            updater.update(payout, stamp, row -> markCancelled(row, requester));
+        }
+    }
+
+    void applySweep(PayRunSweep sweep, RecordStamp stamp) {
+        for (String key : sweep.getIdempotencyKeysList()) {
+            Attribution requester = state.tables.payRuns.findCancellation(
+                    state.getPayoutView(key).getEvidence());
+            if (requester != null) {
+                cancelPayout(key, requester, stamp);
+            }
+        }
+    }
+
+    void writeOffPayout(String idempotencyKey, Attribution operator, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
+        if (PayoutOutcomes.needsReplacement(payout)) {
+            updater.update(payout, stamp, row -> row.setWrittenOffBy(operator));
+        }
+    }
+
+    static void markCancelled(StoredPayout.Builder row, Attribution requester) {
+        row.setState(PayoutState.CANCELLED).setCancelledBy(requester).setBatchPosition(0);
+    }
+}

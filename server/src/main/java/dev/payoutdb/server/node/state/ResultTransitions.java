@@ -1,0 +1,170 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.StoredReturn;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Applies the records that say what became of a payout's money: the bank's receipts and returns, and operators' records.
+ * The bank's result decides the state. An operator's record stays beside it.
+ */
+final class ResultTransitions {
+    private static final int MAX_CONFLICTING_RECEIPTS = 8;
+
+    private final ShardState state;
+    private final PayoutUpdater updater;
+
+    ResultTransitions(ShardState state, PayoutUpdater updater) {
+        this.state = state;
+        this.updater = updater;
+    }
+
+    void applyReceipt(Receipt receipt, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
+        if (!payout.getReceiptId().isEmpty()) {
+            return;
+        }
+        PayoutState result = receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID;
+        boolean isLate = (payout.hasResolvedBy() || payout.hasCancelledBy()) && payout.getState() != result;
+        boolean opensConflict = isLate && (result == PayoutState.PAID || payout.getState() == PayoutState.PAID);
+        updateResult(payout, stamp, row -> {
+            row.setState(result).setReceiptId(receipt.getReceiptId()).setLateReceipt(isLate);
+            if (receipt.getDeclined()) {
+                row.setDeclineCode(receipt.getCode());
+            }
+            // An earlier reading of the same receipt was damaged.
+            int index = findConflictIndex(row, receipt.getReceiptId());
+            if (index >= 0) {
+                row.removeConflictingReceipts(index);
+            }
+            row.setConflictOpen(opensConflict || (row.getConflictOpen() && row.getConflictingReceiptsCount() > 0));
+        });
+    }
+
+    void applyConflict(ConflictingReceipt conflict, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(conflict.getIdempotencyKey());
+        if (PayoutRules.isConflictRecorded(payout, conflict.getReceiptId())) {
+            return;
+        }
+        boolean isFull = payout.getConflictingReceiptsCount() >= MAX_CONFLICTING_RECEIPTS;
+        if (isFull
+                && (conflict.getDeclined()
+                        || conflict.getReversed()
+                        || PayoutOutcomes.findPayingConflict(payout).isPresent())) {
+            return;
+        }
+        updateResult(payout, stamp, row -> {
+            if (isFull) {
+                row.removeConflictingReceipts(0);
+            }
+            row.addConflictingReceipts(conflict.toBuilder().clearIdempotencyKey())
+                    .setConflictOpen(true);
+            if (row.getState() == PayoutState.PENDING) {
+                row.setState(PayoutState.UNCERTAIN);
+            }
+        });
+    }
+
+    void applyReturn(PayoutReturn returned, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(returned.getIdempotencyKey());
+        String receiptId = returned.getReturnedReceiptId();
+        int index = findConflictIndex(payout, receiptId);
+        if (index >= 0) {
+            if (!payout.getConflictingReceipts(index).getReversed()) {
+                updateResult(payout, stamp, row -> markReversed(row, index));
+            }
+        } else if (!payout.getReceiptId().isEmpty() && !payout.getReceiptId().equals(receiptId)) {
+            applyConflict(
+                    ConflictingReceipt.newBuilder()
+                            .setIdempotencyKey(returned.getIdempotencyKey())
+                            .setReceiptId(receiptId)
+                            .setReversed(true)
+                            .setExplanation("receipt_id=%s returns receipt_id=%s, which is not this payout's receipt."
+                                    .formatted(returned.getReceiptId(), receiptId))
+                            .build(),
+                    stamp);
+        } else if (payout.getReceiptId().isEmpty() || payout.getState() == PayoutState.PAID) {
+            updateResult(
+                    payout,
+                    stamp,
+                    row -> row.setState(PayoutState.DECLINED)
+                            .setReceiptId(receiptId)
+                            .setBankReturn(StoredReturn.newBuilder()
+                                    .setReceiptId(returned.getReceiptId())
+                                    .setCode(returned.getCode())
+                                    .setRecordedAtMs(stamp.timestampMs())));
+        }
+    }
+
+    void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
+        if (payout.getVersion() == resolution.getExpectedVersion()
+                && PayoutRules.findResolutionRefusal(payout, resolution.getState())
+                        .isEmpty()) {
+            updateResult(
+                    payout,
+                    stamp,
+                    row -> row.setState(resolution.getState())
+                            .setResolvedState(resolution.getState())
+                            .setResolvedBy(operator)
+                            .setBankConfirmation(resolution.getBankConfirmation())
+                            .setConflictOpen(false));
+        }
+    }
+
+    void applySettlement(ConflictSettlement settlement, Attribution operator, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(settlement.getIdempotencyKey());
+        if (payout.getVersion() == settlement.getExpectedVersion()) {
+            updateResult(payout, stamp, row -> {
+                row.setConflictOpen(false).setConflictSettledBy(operator);
+                if (settlement.getReceiptsReversed()) {
+                    IntStream.range(0, row.getConflictingReceiptsCount()).forEach(index -> markReversed(row, index));
+                }
+            });
+        }
+    }
+
+    private static void markReversed(StoredPayout.Builder row, int index) {
+        row.setConflictingReceipts(
+                index, row.getConflictingReceipts(index).toBuilder().setReversed(true));
+    }
+
+    /** Returns the index of {@code receiptId} among the payout's conflicting receipts, or -1. */
+    static int findConflictIndex(StoredPayoutOrBuilder payout, String receiptId) {
+        for (int index = 0; index < payout.getConflictingReceiptsCount(); index++) {
+            if (payout.getConflictingReceipts(index).getReceiptId().equals(receiptId)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Applies {@code change}, and then stops the payout's unsent replacement if it may now be paid. */
+    private void updateResult(StoredPayoutOrBuilder payout, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
+        updater.update(payout, stamp, change);
+        String key = payout.getReplacedBy();
+        while (!key.isEmpty()) {
+            StoredPayoutOrBuilder replacement = state.getPayoutView(key);
+            boolean replacesPaid = state.replacesPaidPayout(replacement.getEvidence());
+            if (replacesPaid && PayoutRules.isProvenUnsent(replacement)) {
+                updater.update(
+                        replacement,
+                        stamp,
+                        row -> row.setState(PayoutState.CANCELLED).setReplacesPaidPayout(true));
+            } else if (replacesPaid != replacement.getReplacesPaidPayout()) {
+                updater.setReplacesPaidPayout(replacement, replacesPaid, stamp);
+            }
+            key = replacement.getReplacedBy();
+        }
+    }
+}
