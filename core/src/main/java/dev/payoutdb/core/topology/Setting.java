@@ -67,6 +67,8 @@ public enum Setting {
     READ_AHEAD_MIN_QUERIES(32, 0, Integer.MAX_VALUE),
     /** A gateway keeps the receipts of the batches within this many log positions of a shard's newest batch. */
     RECEIPT_RETENTION_POSITIONS(2_000_000, 0, Integer.MAX_VALUE),
+    /** How often the new part of the provider's receipt log is read. */
+    RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
     /**
      * The provider's contractual bound on a request's lifetime plus its receipt's delay, or 0 for none. With a bound,
      * an empty lookup after it returns an uncertain payout to the outbox without an operator. It is off because a

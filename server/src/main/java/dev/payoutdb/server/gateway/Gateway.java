@@ -248,7 +248,13 @@ public final class Gateway {
         long nowMs = environment.loop().monotonicMillis();
         Consumer<ReceiptPage> sendPage = page -> environment
                 .network()
-                .send(peer, Protos.createReply(request).setReceiptPage(page).build());
+                .send(
+                        peer,
+                        Protos.createReply(request)
+                                .setReceiptPage(page.toBuilder()
+                                        .setKnownEpoch(
+                                                pullers.get(request.getShard()).getEpoch()))
+                                .build());
         Optional<ProviderChannel> channel = channels.findChannel(read.getProvidersList());
         Runnable sendFailure = () -> sendPage.accept(ReceiptLookupQueue.FAILED_PAGE);
         switch (read.getSourceCase()) {

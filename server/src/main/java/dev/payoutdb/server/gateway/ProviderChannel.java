@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
@@ -82,7 +83,7 @@ final class ProviderChannel {
     private void sendRequests(long nowMs) {
         while (limiter.hasPermit()) {
             boolean urgent = sender.isUrgent(nowMs);
-            Optional<String> scanCursor = scanner.findNextFetch(nowMs);
+            Optional<ReceiptLogCursor> scanCursor = scanner.findNextFetch(nowMs);
             boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
             if (!scanOverdue && lookups.hasLookups() && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
                 submissionsSinceLookup = 0;

@@ -1,19 +1,18 @@
 package dev.payoutdb.server.gateway;
 
-import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,58 +28,49 @@ import org.slf4j.LoggerFactory;
  * Serves scans of the provider's receipt log, so that shards that scan at about the same time share each page.
  *
  * <p>It fetches one page at a time, the earliest that a scan needs, and caches the last few. A scan that is ahead waits
- * for those behind it, so that they merge. The last page is never cached, and serves only the reads that arrived before
- * it was requested: the end of a scan proves that the log had no more receipts when that read arrived.
+ * for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
+ * that all shards start theirs together.
+ *
+ * <p>The last page serves only periodic reads, and those that arrived before it was requested. So the end of any other
+ * scan proves that the log had no more receipts when its last read arrived.
  */
 final class ReceiptLogScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptLogScanner.class);
     private static final int CACHED_PAGE_COUNT = 8;
-    /** A scan without a read for this long delays no other, and a page unused for this long is dropped. */
+    /** A scan without a read for this long delays no other, and pages unused for this long are dropped. */
     private static final long IDLE_TIMEOUT_MS = 2_000;
     /** The longest wait of one read for the scans behind it. */
     private static final long MAX_YIELD_MS = 1_000;
 
     private static final int MAX_WAITING_READS = 1_024;
 
-    /** The index of a page in a scan, which orders scans, and the provider's cursor of that page. */
-    private record Cursor(int pageIndex, String providerCursor) {
-        static Cursor decode(ByteString bytes) {
-            return bytes.size() < Integer.BYTES
-                    ? new Cursor(0, "")
-                    : new Cursor(
-                            bytes.substring(0, Integer.BYTES)
-                                    .asReadOnlyByteBuffer()
-                                    .getInt(),
-                            bytes.substring(Integer.BYTES).toStringUtf8());
-        }
-
-        ByteString encode() {
-            return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, pageIndex))
-                    .concat(ByteString.copyFromUtf8(providerCursor));
-        }
-    }
-
+    /** {@code sequence} counts the reads in the order of their arrival. */
     private record WaitingRead(
-            int shard, ReceiptRead read, Cursor cursor, Consumer<ReceiptPage> onPage, long arrivedAtMs) {}
+            int shard,
+            ReceiptRead read,
+            ReceiptLogCursor cursor,
+            Consumer<ReceiptPage> onPage,
+            long sequence,
+            long arrivedAtMs) {}
 
-    private record Progress(int pageIndex, long updatedAtMs) {}
+    private record Progress(long offset, long updatedAtMs) {}
 
-    /** {@code replacedClaimShard} has the claim of the key in {@code replaces}, and is {@code claimShard} without one. */
-    private record RoutedReceipt(Receipt receipt, int accountShard, int claimShard, int replacedClaimShard) {}
-
-    private record Page(List<RoutedReceipt> receipts, String nextCursor) {}
+    /** A page that was requested after the arrival of the read {@code readSequence}. */
+    private record CachedPage(ReceiptLogPage page, long readSequence, long receivedAtMs) {}
 
     private final Environment environment;
     private final BankProvider provider;
     private final RequestLimiter limiter;
     private final List<WaitingRead> waitingReads = new ArrayList<>();
-    /** By provider cursor, oldest first. */
-    private final LinkedHashMap<String, Page> cachedPages = new LinkedHashMap<>();
+    /** Newest first. */
+    private final Deque<CachedPage> cachedPages = new ArrayDeque<>();
 
     private final Map<Integer, Progress> progressByShard = new TreeMap<>();
     /** The page after the one last served, fetched while that reply and the next read travel. */
-    private @Nullable Cursor prefetchCursor;
+    private @Nullable ReceiptLogCursor prefetchCursor;
 
+    private long readCount;
+    private long lastServedAtMs;
     private boolean fetching;
 
     ReceiptLogScanner(Environment environment, BankProvider provider, RequestLimiter limiter) {
@@ -90,164 +80,149 @@ final class ReceiptLogScanner {
     }
 
     void enqueue(int shard, ReceiptRead read, long nowMs, Consumer<ReceiptPage> onPage) {
-        WaitingRead waiting = new WaitingRead(shard, read, Cursor.decode(read.getCursor()), onPage, nowMs);
-        Page page = cachedPages.get(waiting.cursor().providerCursor());
-        if (page != null) {
-            servePages(waiting, page);
+        ReceiptLogCursor cursor = Protos.parse(ReceiptLogCursor.parser(), read.getCursor());
+        WaitingRead waiting = new WaitingRead(shard, read, cursor, onPage, ++readCount, nowMs);
+        if (findPage(waiting, cursor).isPresent()) {
+            servePages(waiting);
         } else if (waitingReads.size() >= MAX_WAITING_READS) {
             onPage.accept(ReceiptLookupQueue.FAILED_PAGE);
         } else {
-            progressByShard.put(shard, new Progress(waiting.cursor().pageIndex(), nowMs));
+            progressByShard.put(shard, new Progress(cursor.getOffset(), nowMs));
             waitingReads.add(waiting);
         }
     }
 
     void checkTimeouts(long nowMs) {
         if (!fetching) {
-            removeReads(read -> nowMs - read.arrivedAtMs() >= ReceiptLookupQueue.QUEUE_TIMEOUT_MS)
-                    .forEach(read -> read.onPage().accept(ReceiptLookupQueue.FAILED_PAGE));
+            failReads(read -> nowMs - read.arrivedAtMs() >= ReceiptLookupQueue.QUEUE_TIMEOUT_MS);
         }
         progressByShard.values().removeIf(progress -> nowMs - progress.updatedAtMs() >= IDLE_TIMEOUT_MS);
-        if (progressByShard.isEmpty()) {
+        if (progressByShard.isEmpty() && nowMs - lastServedAtMs >= IDLE_TIMEOUT_MS) {
             cachedPages.clear();
             prefetchCursor = null;
         }
     }
 
-    /** Returns the provider cursor to fetch now, if any. */
-    Optional<String> findNextFetch(long nowMs) {
+    /** Returns the cursor to fetch at now, if any. */
+    Optional<ReceiptLogCursor> findNextFetch(long nowMs) {
         if (fetching || (waitingReads.isEmpty() && prefetchCursor == null)) {
             return Optional.empty();
         }
-        int slowestIndex = progressByShard.values().stream()
-                .mapToInt(Progress::pageIndex)
+        long slowestOffset = progressByShard.values().stream()
+                .mapToLong(Progress::offset)
                 .min()
                 .orElse(0);
-        int lastIndex = slowestIndex + CACHED_PAGE_COUNT / 2;
-        Optional<Cursor> overdue = waitingReads.stream()
+        long pageReceiptCount = cachedPages.stream()
+                .mapToLong(cached -> cached.page().getReceiptCount())
+                .max()
+                .orElse(0);
+        long maxOffset = slowestOffset + pageReceiptCount * CACHED_PAGE_COUNT / 2;
+        Optional<ReceiptLogCursor> overdue = waitingReads.stream()
                 .filter(read -> nowMs - read.arrivedAtMs() >= MAX_YIELD_MS)
                 .map(WaitingRead::cursor)
                 .findFirst();
-        return overdue.or(() -> Stream.concat(
-                                waitingReads.stream().map(WaitingRead::cursor), Stream.ofNullable(prefetchCursor))
-                        .filter(cursor -> cursor.pageIndex() <= lastIndex)
-                        .min(Comparator.comparingInt(Cursor::pageIndex)))
-                .map(Cursor::providerCursor);
+        return overdue.or(
+                () -> Stream.concat(waitingReads.stream().map(WaitingRead::cursor), Stream.ofNullable(prefetchCursor))
+                        .filter(cursor -> cursor.getOffset() <= maxOffset)
+                        .min(Comparator.comparingLong(ReceiptLogCursor::getOffset)));
     }
 
     /** Fetches one page. The caller has checked the permit. */
-    void sendRequest(String providerCursor) {
+    void sendRequest(ReceiptLogCursor cursor) {
         fetching = true;
-        clearPrefetch(providerCursor);
-        List<WaitingRead> earlierReads = removeReads(providerCursor);
+        prefetchCursor = cursor.equals(prefetchCursor) ? null : prefetchCursor;
+        long readSequence = readCount;
         limiter.takePermit();
         environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
-        provider.readReceiptLog(providerCursor, result -> {
+        provider.readReceiptLog(cursor.getProviderCursor(), result -> {
             switch (result) {
                 case ReadResult.Page(List<Receipt> receipts, String nextCursor) -> {
                     ShardMap shardMap = environment.getTopology().getShardMap();
-                    List<RoutedReceipt> routed = new ArrayList<>(receipts.size());
+                    List<ReceiptLogPage> routed = new ArrayList<>(1);
                     environment
                             .loop()
                             .executeBlocking(
-                                    () -> receipts.forEach(receipt -> routed.add(routeReceipt(shardMap, receipt))),
-                                    () -> completeFetch(providerCursor, new Page(routed, nextCursor), earlierReads));
+                                    () -> routed.add(new ReceiptLogPage(
+                                            shardMap,
+                                            cursor,
+                                            receipts,
+                                            nextCursor.isEmpty() ? cursor.getProviderCursor() : nextCursor,
+                                            nextCursor.isEmpty())),
+                                    () -> completeFetch(routed.getFirst(), readSequence));
                 }
                 case ReadResult.Throttled(long retryAfterMs) -> {
                     fetching = false;
                     limiter.recordThrottle(retryAfterMs);
-                    waitingReads.addAll(0, earlierReads);
                 }
                 case ReadResult.Failed(String reason) -> {
                     fetching = false;
                     LOG.warn("A read of the provider's receipt log failed: {}", reason);
-                    earlierReads.forEach(read -> read.onPage().accept(ReceiptLookupQueue.FAILED_PAGE));
+                    failReads(read -> read.sequence() <= readSequence
+                            && read.cursor().getProviderCursor().equals(cursor.getProviderCursor()));
                 }
             }
         });
     }
 
-    private void completeFetch(String providerCursor, Page page, List<WaitingRead> earlierReads) {
+    private void completeFetch(ReceiptLogPage page, long readSequence) {
         fetching = false;
-        List<WaitingRead> reads = new ArrayList<>(earlierReads);
-        if (!page.nextCursor().isEmpty()) {
-            // A provider may answer "nothing yet" with the same cursor. That page is not final.
-            if (!page.nextCursor().equals(providerCursor)) {
-                cachedPages.put(providerCursor, page);
-            }
-            if (cachedPages.size() > CACHED_PAGE_COUNT) {
-                cachedPages.pollFirstEntry();
-            }
-            clearPrefetch(providerCursor);
-            reads.addAll(removeReads(providerCursor));
+        cachedPages.addFirst(
+                new CachedPage(page, readSequence, environment.loop().monotonicMillis()));
+        if (cachedPages.size() > CACHED_PAGE_COUNT) {
+            cachedPages.removeLast();
         }
-        reads.forEach(read -> servePages(read, page));
-    }
-
-    /** Answers with {@code firstPage} and the cached pages that follow it, up to the page size. */
-    private void servePages(WaitingRead waiting, Page firstPage) {
-        ReceiptPage.Builder reply = ReceiptPage.newBuilder();
-        long remainingBytes = environment.getSetting(Setting.PAGE_BYTES);
-        Cursor cursor = waiting.cursor();
-        Page page = firstPage;
-        do {
-            remainingBytes -= appendReceipts(waiting, page, reply);
-            cursor = new Cursor(cursor.pageIndex() + 1, page.nextCursor());
-            page = cursor.providerCursor().isEmpty() ? null : cachedPages.get(cursor.providerCursor());
-        } while (page != null && remainingBytes > 0);
-
-        if (cursor.providerCursor().isEmpty()) {
-            progressByShard.remove(waiting.shard());
-        } else {
-            reply.setNextCursor(cursor.encode());
-            progressByShard.put(
-                    waiting.shard(),
-                    new Progress(cursor.pageIndex(), environment.loop().monotonicMillis()));
-            if (page == null) {
-                prefetchCursor = cursor;
-            }
-        }
-        waiting.onPage().accept(reply.build());
-    }
-
-    /** Returns the number of bytes added. */
-    private static long appendReceipts(WaitingRead waiting, Page page, ReceiptPage.Builder reply) {
-        boolean includeClaimedKeys = waiting.read().getScan().getIncludeClaimedKeys();
-        long byteCount = 0;
-        for (RoutedReceipt routed : page.receipts()) {
-            // The account of an invalid receipt is unknown, so it concerns every shard.
-            if (routed.accountShard() == waiting.shard()
-                    || !routed.receipt().getInvalidReason().isEmpty()
-                    || (includeClaimedKeys
-                            && (routed.claimShard() == waiting.shard()
-                                    || routed.replacedClaimShard() == waiting.shard()))) {
-                Receipt receipt =
-                        waiting.read().getIncludeBodies() ? routed.receipt() : ReceiptStore.stripBody(routed.receipt());
-                reply.addReceipts(receipt);
-                byteCount += receipt.getSerializedSize();
-            }
-        }
-        return byteCount;
-    }
-
-    private static RoutedReceipt routeReceipt(ShardMap shardMap, Receipt receipt) {
-        PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
-        int claimShard = shardMap.getClaimShard(receipt.getIdempotencyKey());
-        return new RoutedReceipt(
-                receipt,
-                shardMap.getAccountShard(request.getAccountId()),
-                claimShard,
-                request.getReplaces().isEmpty() ? claimShard : shardMap.getClaimShard(request.getReplaces()));
-    }
-
-    private void clearPrefetch(String providerCursor) {
-        if (prefetchCursor != null && prefetchCursor.providerCursor().equals(providerCursor)) {
+        if (prefetchCursor != null && page.findStartIndex(prefetchCursor).isPresent()) {
             prefetchCursor = null;
         }
+        removeReads(read -> findPage(read, read.cursor()).isPresent()).forEach(this::servePages);
     }
 
-    private List<WaitingRead> removeReads(String providerCursor) {
-        return removeReads(read -> read.cursor().providerCursor().equals(providerCursor));
+    private Optional<ReceiptLogPage> findPage(WaitingRead waiting, ReceiptLogCursor cursor) {
+        return cachedPages.stream()
+                .filter(cached -> !cached.page().isLast() || mayEndScan(cached, waiting))
+                .map(CachedPage::page)
+                .filter(page -> page.findStartIndex(cursor).isPresent())
+                .findFirst();
+    }
+
+    private boolean mayEndScan(CachedPage lastPage, WaitingRead waiting) {
+        long maxAgeMs = Math.min(IDLE_TIMEOUT_MS, environment.getSetting(Setting.RECEIPT_LOG_INTERVAL_MS) / 2);
+        return waiting.sequence() <= lastPage.readSequence()
+                || (waiting.read().getScan().getPeriodic()
+                        && waiting.arrivedAtMs() - lastPage.receivedAtMs() < maxAgeMs);
+    }
+
+    /** Answers with the cached pages that continue the scan, up to the page size. */
+    private void servePages(WaitingRead waiting) {
+        lastServedAtMs = environment.loop().monotonicMillis();
+        ReceiptPage.Builder reply = ReceiptPage.newBuilder();
+        long remainingBytes = environment.getSetting(Setting.PAGE_BYTES);
+        ReceiptLogCursor cursor = waiting.cursor();
+        Optional<ReceiptLogPage> nextPage = findPage(waiting, cursor);
+        boolean isEnd = false;
+        // The count ends the loop if a provider's cursors form a cycle.
+        for (int count = 0; count < CACHED_PAGE_COUNT && nextPage.isPresent() && remainingBytes > 0; count++) {
+            ReceiptLogPage page = nextPage.orElseThrow();
+            remainingBytes -= page.appendReceipts(
+                    page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read(), reply);
+            cursor = page.getEnd();
+            isEnd = page.isLast();
+            nextPage = isEnd ? Optional.empty() : findPage(waiting, cursor);
+        }
+        if (isEnd) {
+            long intervalMs = environment.getSetting(Setting.RECEIPT_LOG_INTERVAL_MS);
+            reply.setNextRoundDelayMs(intervalMs - Math.floorMod(lastServedAtMs, intervalMs));
+            progressByShard.remove(waiting.shard());
+        } else {
+            reply.setNextCursor(cursor.toByteString());
+            progressByShard.put(waiting.shard(), new Progress(cursor.getOffset(), lastServedAtMs));
+            prefetchCursor = nextPage.isEmpty() ? cursor : prefetchCursor;
+        }
+        waiting.onPage().accept(reply.setLogCursor(cursor).build());
+    }
+
+    private void failReads(Predicate<WaitingRead> condition) {
+        removeReads(condition).forEach(read -> read.onPage().accept(ReceiptLookupQueue.FAILED_PAGE));
     }
 
     private List<WaitingRead> removeReads(Predicate<WaitingRead> condition) {

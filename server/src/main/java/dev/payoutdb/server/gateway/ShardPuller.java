@@ -55,6 +55,10 @@ final class ShardPuller {
         return table;
     }
 
+    long getEpoch() {
+        return epoch;
+    }
+
     /** Adopts a newer epoch, and abandons every unwritten pull, since all were addressed to an older one. */
     void observePrimary(long observedEpoch, String observedPrimary) {
         if (observedEpoch <= epoch || observedPrimary.isEmpty()) {
