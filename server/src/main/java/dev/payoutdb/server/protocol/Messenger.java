@@ -57,7 +57,10 @@ public final class Messenger {
 
     /** Delivers {@code reply}, or drops it if its request has ended. */
     public void receiveReply(String peer, Envelope reply) {
-        lastReplyAtMs.put(peer, environment.loop().monotonicMillis());
+        // Configuration polls never end, so their replies would hide a peer that answers nothing else.
+        if (!reply.hasConfigurationReport()) {
+            lastReplyAtMs.put(peer, environment.loop().monotonicMillis());
+        }
         Subscription subscription = subscriptions.get(reply.getRequestId());
         if (subscription != null && subscription.peer().equals(peer)) {
             subscription.onReply().accept(reply);

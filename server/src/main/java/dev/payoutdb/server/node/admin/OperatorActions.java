@@ -103,6 +103,15 @@ public final class OperatorActions {
         return () -> AdminResult.newBuilder().setPauseVersion(pauseVersion);
     }
 
+    private Supplier<AdminResult.Builder> beginConfirmation(OperatorAction action) {
+        Optional<String> refusal = state.getConfiguration().explainRefusal(action.getConfirmConfiguration());
+        if (refusal.isPresent()) {
+            return () -> AdminResults.create(Code.PRECONDITION_FAILED, refusal.get());
+        }
+        appendAction(action);
+        return AdminResult::newBuilder;
+    }
+
     private Supplier<AdminResult.Builder> beginSettlement(OperatorAction action) {
         boolean hasStatement = action.hasWithholdKeys() || action.getReleaseAccountIdsCount() > 0;
         return beginLedgerAction(

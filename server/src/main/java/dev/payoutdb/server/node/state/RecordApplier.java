@@ -78,6 +78,9 @@ final class RecordApplier {
                 case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);
                 case UNEXPLAINED_RECEIPT -> unexplained.applyFinding(record.getUnexplainedReceipt(), stamp);
                 case RECEIPT_LOG_PROGRESS -> state.getUnexplainedReceipts().setProgress(record.getReceiptLogProgress());
+                case CONFIGURATION ->
+                    header.setConfiguration(
+                            state.getConfiguration().applyChange(record.getConfiguration(), stamp.position()));
                 case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
                 case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
                 case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
@@ -175,6 +178,9 @@ final class RecordApplier {
                 state.getUnexplainedReceipts().acceptThrough(action.getAcceptReceiptsThroughSequence());
             case DECLARE_OTHER_SYSTEMS ->
                 state.getUnexplainedReceipts().setOtherSystems(action.getDeclareOtherSystems());
+            case CONFIRM_CONFIGURATION ->
+                state.tables.header.setConfiguration(
+                        state.getConfiguration().applyConfirmation(action.getConfirmConfiguration()));
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
         }

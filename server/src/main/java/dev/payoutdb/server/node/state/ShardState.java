@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredConfiguration;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -41,6 +42,7 @@ public final class ShardState implements StateView {
     private final int shard;
     private final List<StateListener> listeners = new ArrayList<>();
     private boolean reloading;
+    private Configuration configuration = new Configuration(StoredConfiguration.getDefaultInstance());
 
     StateTables tables;
     LedgerBook ledgers;
@@ -246,6 +248,13 @@ public final class ShardState implements StateView {
 
     public ChangeIndex getChanges() {
         return tables.changes;
+    }
+
+    public Configuration getConfiguration() {
+        if (!configuration.isViewOf(tables.header.getConfiguration())) {
+            configuration = new Configuration(tables.header.getConfiguration());
+        }
+        return configuration;
     }
 
     public LedgerBook getLedgers() {

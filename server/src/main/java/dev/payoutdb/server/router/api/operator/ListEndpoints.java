@@ -104,6 +104,11 @@ public final class ListEndpoints {
                 JsonValues.writeStrings(
                         json, "key_prefixes", action.getDeclareOtherSystems().getKeyPrefixesList());
             }
+            case CONFIRM_CONFIGURATION -> {
+                json.writeStringField("action", "confirm_configuration");
+                json.writeStringField("field", action.getConfirmConfiguration().getField());
+                json.writeStringField("value", action.getConfirmConfiguration().getValue());
+            }
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action on shard=%d at position=%d"
                         .formatted(shard, shardAction.stored().getPosition()));

@@ -1,0 +1,152 @@
+package dev.payoutdb.server.protocol;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.core.proto.ConfigurationReport;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Converts between a topology and the fields of it on which a promise depends. Witnesses vote on these one by one, and a
+ * shard's log holds the values in force.
+ */
+public final class AgreedFields {
+    public static final String PROVIDER = "provider";
+
+    private static final String SAME_BANKS = "provider.same_bank_urls";
+    private static final String SIGN_OFF = "sign_off";
+    private static final String SETTING_PREFIX = "settings.";
+    /** Followed by a node's name. The value is its site. */
+    private static final String NODE_PREFIX = "nodes.";
+    /** Followed by a group's name. The value lists its witnesses as {@code name@site}. */
+    private static final String WITNESS_GROUP_PREFIX = "witness_groups.";
+
+    private static final List<Setting> SETTINGS =
+            List.of(Setting.PROVIDER_REQUEST_BOUND_MS, Setting.REMOTE_BODIES_ENABLED);
+    private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
+    private static final String GROUP_SEPARATOR = " | ";
+
+    private AgreedFields() {}
+
+    /** Returns what {@code topology} says about {@code shard}. */
+    public static ConfigurationReport.Builder createReport(Topology topology, int shard) {
+        return ConfigurationReport.newBuilder()
+                .putAllFields(extractFields(topology, shard))
+                .addNamedProviders(topology.getProvider().id())
+                .addAllNamedProviders(topology.getProvider().retiredIds());
+    }
+
+    public static Map<String, String> extractFields(Topology topology, int shard) {
+        Map<String, String> fields = new TreeMap<>();
+        fields.put(PROVIDER, topology.getProvider().id());
+        fields.put(
+                SAME_BANKS,
+                topology.getProvider().sameBankGroups().stream()
+                        .map(group -> String.join(" ", new TreeSet<>(group)))
+                        .sorted()
+                        .collect(Collectors.joining(GROUP_SEPARATOR)));
+        fields.put(SIGN_OFF, topology.isManualSignOff() ? "manual" : "auto");
+        SETTINGS.forEach(setting -> fields.put(formatField(setting), Long.toString(topology.getSetting(setting))));
+        topology.getNodes(shard).forEach(node -> fields.put(NODE_PREFIX + node.name(), node.site()));
+        topology.getProcesses(ProcessKind.WITNESS).stream()
+                .sorted(Comparator.comparing(ProcessSpec::name))
+                .forEach(witness -> fields.merge(
+                        WITNESS_GROUP_PREFIX + witness.witnessGroup(),
+                        witness.name() + "@" + witness.site(),
+                        (first, second) -> first + " " + second));
+        fields.values().removeIf(String::isEmpty);
+        return fields;
+    }
+
+    /**
+     * Returns {@code file} with the values of {@code fields}. Nodes that only the file has remain, because a node whose
+     * state is old must still find the nodes that were added since.
+     */
+    public static Topology overrideTopology(Topology file, int shard, Map<String, String> fields) {
+        if (fields.isEmpty()) {
+            return file;
+        }
+        Map<String, ProcessSpec> processes = new LinkedHashMap<>();
+        file.getAllProcesses().forEach(process -> processes.put(process.name(), process));
+        getNodeSites(fields)
+                .forEach((name, site) -> processes.put(name, new ProcessSpec(name, ProcessKind.NODE, site, shard, "")));
+        selectByPrefix(fields, WITNESS_GROUP_PREFIX).forEach((group, members) -> {
+            Map<String, String> sites = WORD_SPLITTER.withKeyValueSeparator('@').split(members);
+            // The file has no address for a witness that it lacks, so a renamed witness is found only through the file.
+            if (sites.keySet().stream().allMatch(name -> file.findProcess(name).isPresent())) {
+                processes
+                        .values()
+                        .removeIf(
+                                process -> process.witnessGroup().equals(group) && !sites.containsKey(process.name()));
+                sites.forEach((name, site) -> processes.put(
+                        name, new ProcessSpec(name, ProcessKind.WITNESS, site, ProcessSpec.NO_SHARD, group)));
+            }
+        });
+        Map<Setting, Long> settings = new HashMap<>(file.getSettingOverrides());
+        for (Setting setting : SETTINGS) {
+            String value = fields.get(formatField(setting));
+            settings.put(setting, value == null ? setting.getDefaultValue() : Long.parseLong(value));
+        }
+        return new Topology(
+                file.getClusterId(),
+                file.getInitialWitnessGroups(),
+                List.copyOf(processes.values()),
+                !"auto".equals(fields.get(SIGN_OFF)),
+                settings,
+                new ProviderSpec(fields.getOrDefault(PROVIDER, ""), getSameBankGroups(fields), List.of()));
+    }
+
+    /** Returns the site of each node, by name. */
+    public static Map<String, String> getNodeSites(Map<String, String> fields) {
+        return selectByPrefix(fields, NODE_PREFIX);
+    }
+
+    public static Map<String, String> getNodeSites(Topology topology, int shard) {
+        return topology.getNodes(shard).stream().collect(Collectors.toMap(ProcessSpec::name, ProcessSpec::site));
+    }
+
+    public static List<List<String>> getSameBankGroups(Map<String, String> fields) {
+        return Splitter.on(GROUP_SEPARATOR)
+                .omitEmptyStrings()
+                .splitToStream(fields.getOrDefault(SAME_BANKS, ""))
+                .map(WORD_SPLITTER::splitToList)
+                .toList();
+    }
+
+    /** Returns a hash of the shard's nodes and their sites. */
+    public static long hashNodeSites(Map<String, String> nodeSites) {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(new TreeMap<>(nodeSites).toString())
+                .asLong();
+    }
+
+    public static boolean isWitnessGroup(String field) {
+        return field.startsWith(WITNESS_GROUP_PREFIX);
+    }
+
+    private static Map<String, String> selectByPrefix(Map<String, String> fields, String prefix) {
+        Map<String, String> selected = new TreeMap<>();
+        fields.forEach((field, value) -> {
+            if (field.startsWith(prefix)) {
+                selected.put(field.substring(prefix.length()), value);
+            }
+        });
+        return selected;
+    }
+
+    private static String formatField(Setting setting) {
+        return SETTING_PREFIX + setting.name().toLowerCase(Locale.ROOT);
+    }
+}
