@@ -7,12 +7,12 @@ import java.util.List;
  * the adapter unless that is the default one.
  *
  * @param id the provider that is to get new batches
- * @param sameBankIds further IDs of that bank, under which it has the same receipt log
+ * @param sameBankGroups sets of IDs that an operator declares to be one bank, with one receipt log
  * @param retiredIds other banks that got batches earlier, and whose receipts the gateways can still read
  */
-public record ProviderSpec(String id, List<String> sameBankIds, List<String> retiredIds) {
+public record ProviderSpec(String id, List<List<String>> sameBankGroups, List<String> retiredIds) {
     public ProviderSpec {
-        sameBankIds = List.copyOf(sameBankIds);
+        sameBankGroups = List.copyOf(sameBankGroups);
         retiredIds = List.copyOf(retiredIds);
     }
 
