@@ -64,6 +64,7 @@ public final class OperatorActions {
                         ledger -> ledger.isSignedOff()
                                 ? ""
                                 : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
+            case CONFIRM_CONFIGURATION -> beginConfirmation(action);
             case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> beginSettlement(action);
             case CONFIRM_FENCE_LEDGER_EPOCH ->
                 beginLedgerAction(

@@ -127,7 +127,9 @@ public final class ConfigurationUpdater {
                 gatewayReports.values(),
                 AgreedFields.createReport(context.environment().getTopology(), context.shard())
                         .build());
-        if (!vote.hasQuorum() || pollNumber < newestDecidingPoll || unapplied != null) {
+        // After a forced failover, the gateways get one interval to name the providers that the lost log may have used.
+        boolean awaitsGateways = pollNumber == 1 && !getConfiguration().isSurveyedAfter(forcedEpoch);
+        if (!vote.hasQuorum() || awaitsGateways || pollNumber < newestDecidingPoll || unapplied != null) {
             return;
         }
         newestDecidingPoll = pollNumber;
@@ -204,7 +206,7 @@ public final class ConfigurationUpdater {
                                     missingProviders.isEmpty()
                                             ? configuration.getProvider()
                                             : String.join(" or ", missingProviders)),
-                    "Make it the provider, or list it in retired_providers. If it is the same bank as the present provider, list its URL in provider.same_bank_urls.");
+                    "Make it the provider, or list it in provider.retired. If it is the same bank as the present provider, list its URL in provider.same_bank_urls.");
         }
     }
 
