@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.MetadataEntry;
@@ -73,6 +74,26 @@ public final class PayoutJson {
         });
         PayoutValidator.validate(request);
         return request;
+    }
+
+    /** As {@link #readRequest(JsonParser, String)}, for a client's request, which may also have a {@code pay_run_id}. */
+    public static PayoutSubmission readSubmission(JsonParser parser, @Nullable String headerKey, String submittedBy)
+            throws IOException, InvalidPayoutException {
+        String[] payRunId = {""};
+        PayoutRequest request = readValue(parser, headerKey, (name, _) -> {
+            if (!name.equals("pay_run_id")) {
+                throw createUnknownFieldError("", name);
+            }
+            if (!payRunId[0].isEmpty()) {
+                throw new InvalidPayoutException(name, "appears twice");
+            }
+            if (parser.currentToken() != JsonToken.VALUE_NULL) {
+                payRunId[0] = readString(parser, "", name);
+                PayoutValidator.validatePayRunId(payRunId[0]);
+            }
+        });
+        PayoutValidator.validate(request);
+        return new PayoutSubmission(request, payRunId[0], submittedBy);
     }
 
     /**

@@ -79,6 +79,14 @@ public final class PayoutValidator {
         validateIdentifier(field, accountId, MAX_ACCOUNT_ID_LENGTH);
     }
 
+    /** Checks a pay run's ID. A space around it would make two IDs look the same. */
+    public static void validatePayRunId(String payRunId) throws InvalidPayoutException {
+        validateIdentifier("pay_run_id", payRunId, MAX_KEY_LENGTH);
+        if (!payRunId.equals(payRunId.strip())) {
+            throw new InvalidPayoutException("pay_run_id", "must not start or end with a space");
+        }
+    }
+
     public static InvalidPayoutException createAmountError() {
         return new InvalidPayoutException("amount_minor", "must be a JSON integer from 1 to " + MAX_AMOUNT_MINOR);
     }

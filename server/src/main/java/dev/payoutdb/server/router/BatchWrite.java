@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -56,7 +57,7 @@ final class BatchWrite {
      *
      * @param tokenErrors the shards on which the token failed its check; on the others it has at most one entry
      */
-    void start(List<PayoutRequest> payouts, Map<Integer, RouterError> tokenErrors) {
+    void start(List<PayoutSubmission> payouts, Map<Integer, RouterError> tokenErrors) {
         timeout = environment.loop().schedule(environment.getSetting(Setting.WRITE_TIMEOUT_MS), this::failUnfinished);
         ShardMap shardMap = environment.getTopology().getShardMap();
         Map<String, WriteSequence> sequencesByKey = new LinkedHashMap<>();
@@ -140,7 +141,7 @@ final class BatchWrite {
                         write,
                         RouterError.create(
                                 ErrorCode.INVALID_REQUEST,
-                                "replaces must name a cancelled payout of the same account that is not yet replaced, and that replaces no paid payout.",
+                                "replaces does not name a replaceable payout. " + result.getMessage(),
                                 "replaces"));
             case TOKEN_LOST ->
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ShardMap;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingWrite {
     final BatchWrite owner;
     final int index;
+    final PayoutSubmission submission;
     final PayoutRequest request;
     final ByteString body;
     final int claimShard;
@@ -24,10 +26,11 @@ final class PendingWrite {
 
     boolean finished;
 
-    PendingWrite(BatchWrite owner, int index, PayoutRequest request, ShardMap shardMap) {
+    PendingWrite(BatchWrite owner, int index, PayoutSubmission submission, ShardMap shardMap) {
         this.owner = owner;
         this.index = index;
-        this.request = request;
+        this.submission = submission;
+        this.request = submission.request();
         this.body = request.toByteString();
         this.claimShard = shardMap.getClaimShard(request.getIdempotencyKey());
         this.accountShard = shardMap.getAccountShard(request.getAccountId());

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.CoordinatorReply;
@@ -80,11 +81,20 @@ public final class Router {
     /** Writes 1 to {@link #MAX_BATCH_SIZE} valid payouts, with metadata sorted by key, as if they came one by one. */
     public void writePayouts(
             List<PayoutRequest> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
+        submitPayouts(payouts.stream().map(PayoutSubmission::createUnlabelled).toList(), token, callback);
+    }
+
+    /** As {@link #writePayouts}, with each payout's pay run and credential. */
+    public void submitPayouts(
+            List<PayoutSubmission> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
         checkBatchSize(payouts.size());
         Set<Integer> mergedShards = new LinkedHashSet<>();
         if (token.hasSeveralEpochsOfAShard()) {
-            for (PayoutRequest payout : payouts) {
-                int shard = environment.getTopology().getShardMap().getAccountShard(payout.getAccountId());
+            for (PayoutSubmission payout : payouts) {
+                int shard = environment
+                        .getTopology()
+                        .getShardMap()
+                        .getAccountShard(payout.request().getAccountId());
                 if (token.getPoints(shard).size() > 1) {
                     mergedShards.add(shard);
                 }

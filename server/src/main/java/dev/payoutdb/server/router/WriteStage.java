@@ -34,8 +34,11 @@ enum WriteStage {
             case PAYOUT -> {
                 WriteRequest.Builder request = WriteRequest.newBuilder().setEpoch(epoch);
                 for (PendingWrite write : writes) {
-                    PayoutWrite.Builder payout =
-                            PayoutWrite.newBuilder().setBody(write.body).setClaimEpoch(write.claimEpoch);
+                    PayoutWrite.Builder payout = PayoutWrite.newBuilder()
+                            .setBody(write.body)
+                            .setClaimEpoch(write.claimEpoch)
+                            .setPayRunId(write.submission.payRunId())
+                            .setSubmittedBy(write.submission.submittedBy());
                     write.owner.getTokenPoints(write.accountShard).forEach(payout::setToken);
                     request.addWrites(payout);
                 }

@@ -93,6 +93,10 @@ public final class AdminListings {
                     ? payout.getCommitPosition()
                     : PayoutRules.getEntryPosition(payout, ledger.getEpoch());
             if (listedPosition == position && ListingPlan.matches(listing, payout)) {
+                if (listing.getCountPayRuns()) {
+                    countPayRun(listing, payout, reply);
+                    continue;
+                }
                 reply.addPayouts(payout).addPayoutPositions(position);
                 byteCount += payout.getSerializedSize();
                 if (reply.getPayoutsCount() == limit || byteCount >= MAX_PAGE_BYTES) {
@@ -102,6 +106,14 @@ public final class AdminListings {
         }
         if (!scanIndexes(listing, plan, position, throughPosition, 1).isEmpty()) {
             reply.setNextPosition(position);
+        }
+    }
+
+    private static void countPayRun(PayoutListing listing, StoredPayout payout, AdminReply.Builder reply) {
+        if (listing.getCountedLedgerEpochsList().stream()
+                .allMatch(epoch -> PayoutRules.getEntryPosition(payout, epoch) == 0)) {
+            String payRunId = payout.getEvidence().getPayRunId();
+            reply.putPayRunCounts(payRunId, reply.getPayRunCountsOrDefault(payRunId, 0) + 1);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReceiptConflicts;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
@@ -175,13 +176,19 @@ public final class BatchMonitor {
                                     : Disposition.CLOSED);
             Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
             for (Receipt receipt : status.getReceiptsList()) {
-                // A receipt that does not match leaves its payout uncertain. The lookup then records the contradiction.
-                if (members.remove(receipt.getIdempotencyKey())
-                        && receipt.getRequestHash()
-                                .equals(state.getPayoutView(receipt.getIdempotencyKey())
-                                        .getEvidence()
-                                        .getRequestHash())) {
+                if (!members.remove(receipt.getIdempotencyKey())) {
+                    continue;
+                }
+                if (receipt.getRequestHash()
+                        .equals(state.getPayoutView(receipt.getIdempotencyKey())
+                                .getEvidence()
+                                .getRequestHash())) {
                     outcome.addReceipts(toEvidence(receipt));
+                } else {
+                    outcome.addConflicts(
+                            receipt.getInvalidReason().isEmpty()
+                                    ? ReceiptConflicts.createMismatch(receipt)
+                                    : ReceiptConflicts.createInvalid(receipt));
                 }
             }
             commitLog.awaitApplied(

@@ -127,7 +127,7 @@ final class ReceiptLookups {
         Runnable next = () -> continuePass(indexes, entries.getLast().position(), onFinished);
         List<StoredPayout> payouts = entries.stream()
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
-                .filter(ReceiptLookups::needsReceipt)
+                .filter(this::needsReceipt)
                 .toList();
         if (payouts.isEmpty()) {
             scope.schedule(0, next);
@@ -136,9 +136,13 @@ final class ReceiptLookups {
         }
     }
 
-    private static boolean needsReceipt(StoredPayout payout) {
+    /** Format version 1 withheld a payout whose receipt did not match, and did not store that receipt. */
+    private boolean needsReceipt(StoredPayout payout) {
         return payout.getReceiptId().isEmpty()
                 ? payout.getBatchPosition() != 0
+                        || (payout.getState() == PayoutState.UNCERTAIN
+                                && payout.getConflictingReceiptsCount() == 0
+                                && state.getLedgers().isOfFormatVersion1(payout))
                 : payout.getGapStatus() == GapStatus.UNRESOLVED;
     }
 
@@ -152,7 +156,8 @@ final class ReceiptLookups {
         reader.readProvider(
                 read,
                 receipts -> {
-                    // A payout whose receipt is invalid stays as it is, and the next pass asks again.
+                    // A payout whose receipt is invalid stays uncertain, and the next pass asks again.
+                    verifier.attachInvalidReceipts(receipts);
                     verifier.verify(
                             receipts.stream()
                                     .filter(receipt ->
@@ -169,6 +174,7 @@ final class ReceiptLookups {
         long boundMs = context.getSetting(Setting.PROVIDER_REQUEST_BOUND_MS);
         if (boundMs == 0
                 || payout.getState() != PayoutState.UNCERTAIN
+                || payout.getBatchPosition() == 0
                 || state.getOpenBatches().containsKey(payout.getBatchPosition())) {
             return false;
         }

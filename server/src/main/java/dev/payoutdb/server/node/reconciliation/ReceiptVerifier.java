@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -16,8 +17,10 @@ import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.server.node.state.ReceiptConflicts;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +57,15 @@ final class ReceiptVerifier {
         long forcedEpoch =
                 state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
         int contradictionCount = 0;
+        List<Receipt> returns = new ArrayList<>();
         for (Receipt receipt : receipts) {
             StoredPayoutOrBuilder payout = state.findPayoutView(receipt.getIdempotencyKey());
+            if (payout != null
+                    && receipt.getInvalidReason().isEmpty()
+                    && !receipt.getReturnedReceiptId().isEmpty()) {
+                returns.add(receipt);
+                continue;
+            }
             Contradiction.Builder contradiction;
             if (!receipt.getInvalidReason().isEmpty()) {
                 contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0);
@@ -69,15 +79,49 @@ final class ReceiptVerifier {
             if (contradiction != null) {
                 contradictionCount++;
                 appendContradiction(contradiction, source);
+                if (payout != null
+                        && !receipt.getReceiptId().equals(unappliedReceiptIds.get(receipt.getIdempotencyKey()))) {
+                    outcome.addConflicts(ReceiptConflicts.create(receipt, contradiction.getExplanation()));
+                }
             }
         }
-        if (outcome.getReceiptsCount() > 0) {
+        if (outcome.getReceiptsCount() > 0 || outcome.getConflictsCount() > 0) {
             List<Receipt> settled = outcome.getReceiptsList();
             commitLog.awaitApplied(
                     commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
                     () -> settled.forEach(receipt -> unappliedReceiptIds.remove(receipt.getIdempotencyKey())));
         }
+        returns.forEach(this::appendReturn);
         return contradictionCount;
+    }
+
+    private void appendReturn(Receipt returned) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(returned.getIdempotencyKey());
+        if (!payout.getBankReturn().getReceiptId().equals(returned.getReceiptId())) {
+            commitLog.append(LogRecord.newBuilder()
+                    .setPayoutReturn(PayoutReturn.newBuilder()
+                            .setIdempotencyKey(returned.getIdempotencyKey())
+                            .setReceiptId(returned.getReceiptId())
+                            .setReturnedReceiptId(returned.getReturnedReceiptId())
+                            .setCode(returned.getCode())));
+        }
+    }
+
+    /** Shows each invalid one of {@code receipts} on its payout. A later readable copy of the receipt replaces it. */
+    void attachInvalidReceipts(List<Receipt> receipts) {
+        BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
+        for (Receipt receipt : receipts) {
+            StoredPayoutOrBuilder payout =
+                    receipt.getInvalidReason().isEmpty() ? null : state.findPayoutView(receipt.getIdempotencyKey());
+            if (payout != null
+                    && payout.getReceiptId().isEmpty()
+                    && !PayoutRules.isConflictRecorded(payout, receipt.getReceiptId())) {
+                outcome.addConflicts(ReceiptConflicts.createInvalid(receipt));
+            }
+        }
+        if (outcome.getConflictsCount() > 0) {
+            commitLog.append(LogRecord.newBuilder().setOutcome(outcome));
+        }
     }
 
     /** Every shard gets an invalid receipt. Without an unknown range, it concerns only the shard with its payout. */
@@ -118,8 +162,7 @@ final class ReceiptVerifier {
                     payout, receipt.getBody(), RequestHash.compute(receipt.getBody()), GapStatus.RECONSTRUCTED, source);
         }
         if (!payout.getReceiptId().isEmpty()) {
-            boolean isResultEqual =
-                    payout.hasResolvedBy() || receipt.getDeclined() == (payout.getState() == PayoutState.DECLINED);
+            boolean isResultEqual = receipt.getDeclined() == PayoutRules.isDeclinedOnArrival(payout);
             return isResultEqual
                     ? explainSecondReceipt(payout.getReceiptId(), receipt)
                     : "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());

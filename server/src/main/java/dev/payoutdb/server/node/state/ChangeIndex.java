@@ -32,7 +32,7 @@ public final class ChangeIndex {
         return position << ORDINAL_BITS | MAX_ORDINAL;
     }
 
-    void recordUpdate(StoredPayout.Builder payout, long position) {
+    void recordUpdate(StoredPayout.Builder payout, long position, boolean isOfFormatVersion1) {
         if (payout.getChangePosition() == position) {
             return;
         }
@@ -41,7 +41,7 @@ public final class ChangeIndex {
         updates.append(lastIndex, payout.getEvidence().getIdempotencyKey());
         // Nodes migrated from format version 1 at different positions, so they have different entries for its payouts.
         // No entry of such a payout supersedes another.
-        if (!PayoutRules.isOfFormatVersion1(payout)) {
+        if (!isOfFormatVersion1) {
             payout.setChangePosition(position);
         }
     }

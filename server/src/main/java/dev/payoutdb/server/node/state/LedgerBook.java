@@ -6,6 +6,7 @@ import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -56,6 +57,12 @@ public final class LedgerBook {
 
     public @Nullable Ledger find(long epoch) {
         return ledgers.get(epoch);
+    }
+
+    /** Returns whether release 0.3.0 or an earlier one committed {@code payout}. */
+    public boolean isOfFormatVersion1(StoredPayoutOrBuilder payout) {
+        Ledger ledger = ledgers.get(payout.getCommitEpoch());
+        return ledger != null && !ledger.getStart().hasHistory();
     }
 
     public boolean areAllSignedOff() {

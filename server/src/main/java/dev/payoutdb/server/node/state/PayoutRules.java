@@ -86,9 +86,4 @@ public final class PayoutRules {
         }
         return false;
     }
-
-    /** Returns whether release 0.3.0 or an earlier one created the payout. */
-    static boolean isOfFormatVersion1(StoredPayoutOrBuilder payout) {
-        return payout.getEvidence().getPaymentHash().isEmpty();
-    }
 }

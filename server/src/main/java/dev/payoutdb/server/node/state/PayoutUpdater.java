@@ -49,7 +49,7 @@ final class PayoutUpdater {
         setVersion(payout, stamp);
         // A failover changes no payout's result, and must not pay for an entry for each payout of its gap.
         if (before.gapStatus() == payout.getGapStatus() && before.ledgerCount() == payout.getLedgersCount()) {
-            state.tables.changes.recordUpdate(payout, stamp.position());
+            state.tables.changes.recordUpdate(payout, stamp.position(), state.ledgers.isOfFormatVersion1(payout));
         }
 
         PayoutEvidence evidence = payout.getEvidence();
@@ -81,7 +81,7 @@ final class PayoutUpdater {
 
     /** Records whether an earlier payout in the chain of replacements may be paid. */
     void setReplacesPaidPayout(StoredPayoutOrBuilder current, boolean replacesPaid, RecordStamp stamp) {
-        if (!PayoutRules.isOfFormatVersion1(current)) {
+        if (!state.ledgers.isOfFormatVersion1(current)) {
             update(current, stamp, row -> row.setReplacesPaidPayout(replacesPaid));
             return;
         }

@@ -53,6 +53,16 @@ final class ResultTransitions {
 
     void applyConflict(ConflictingReceipt conflict, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(conflict.getIdempotencyKey());
+        int index = findConflictIndex(payout, conflict.getReceiptId());
+        if (index >= 0
+                && payout.getConflictingReceipts(index).getCurrency().isEmpty()
+                && !conflict.getCurrency().isEmpty()) {
+            // A gateway's report has no amounts, and the lookup that follows it has.
+            ConflictingReceipt.Builder completed = payout.getConflictingReceipts(index).toBuilder()
+                    .setAmountMinor(conflict.getAmountMinor())
+                    .setCurrency(conflict.getCurrency());
+            updater.update(payout, stamp, row -> row.setConflictingReceipts(index, completed));
+        }
         if (PayoutRules.isConflictRecorded(payout, conflict.getReceiptId())) {
             return;
         }

@@ -1,14 +1,16 @@
 package dev.payoutdb.server.node.writes;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
-import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.RecoveredBody;
+import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
@@ -17,6 +19,7 @@ import dev.payoutdb.server.node.state.StateListener;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Appends claims and payouts. It remembers those that are not applied yet, so that no key ever gets a second one. */
@@ -57,19 +60,29 @@ public final class PayoutAppender implements StateListener {
         return unappliedPayouts.getOrDefault(idempotencyKey, 0L);
     }
 
-    /** Returns whether {@code request} replaces nothing, or a cancelled payout of its account that nothing else does. */
-    boolean isReplacementValid(PayoutRequest request) {
+    /** Returns why {@code request} may not replace the payout that it names. */
+    Optional<String> findReplacementRefusal(PayoutRequest request) {
         if (request.getReplaces().isEmpty()) {
-            return true;
+            return Optional.empty();
         }
         StoredPayout original = state.findPayout(request.getReplaces());
-        return original != null
-                && original.getState() == PayoutState.CANCELLED
-                && original.hasResolvedBy()
-                && original.getEvidence().getAccountId().equals(request.getAccountId())
-                && original.getReplacedBy().isEmpty()
-                && !state.replacesPaidPayout(original.getEvidence())
-                && !unappliedReplacedKeys.contains(request.getReplaces());
+        if (original == null || !original.getEvidence().getAccountId().equals(request.getAccountId())) {
+            return Optional.of("This account has no payout with that key.");
+        }
+        return unappliedReplacedKeys.contains(request.getReplaces())
+                ? Optional.of("The payout already has a replacement.")
+                : PayoutOutcomes.findReplacementRefusal(original);
+    }
+
+    /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */
+    private String selectPayRun(PayoutSubmission submission) {
+        String replacedKey = submission.request().getReplaces();
+        StoredPayout original = replacedKey.isEmpty() ? null : state.findPayout(replacedKey);
+        if (original == null || !submission.payRunId().isEmpty()) {
+            return submission.payRunId();
+        }
+        StoredPayRun run = state.getPayRuns().findPayRun(original.getEvidence().getPayRunId());
+        return run == null || run.hasCancelledBy() ? "" : original.getEvidence().getPayRunId();
     }
 
     /**
@@ -78,6 +91,11 @@ public final class PayoutAppender implements StateListener {
      * @param forcedLedgerEpoch the forced ledger in whose unknown range the payout was lost, or 0
      */
     public long appendPayout(PayoutRequest request, ByteString body, long forcedLedgerEpoch) {
+        return appendPayout(PayoutSubmission.createUnlabelled(request), body, forcedLedgerEpoch);
+    }
+
+    long appendPayout(PayoutSubmission submission, ByteString body, long forcedLedgerEpoch) {
+        PayoutRequest request = submission.request();
         long position = commitLog.append(
                 LogRecord.newBuilder()
                         .setPayout(PayoutEvidence.newBuilder()
@@ -87,6 +105,8 @@ public final class PayoutAppender implements StateListener {
                                 .setCurrency(request.getCurrency())
                                 .setRequestHash(RequestHash.compute(body))
                                 .setReplaces(request.getReplaces())
+                                .setPayRunId(selectPayRun(submission))
+                                .setSubmittedBy(submission.submittedBy())
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
                 body);
         unappliedPayouts.put(request.getIdempotencyKey(), position);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.ClaimFence;
 import dev.payoutdb.core.proto.ClaimReply;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -149,11 +151,16 @@ public final class WriteHandler {
         if (write.getClaimEpoch() == 0 || write.getClaimEpoch() < getMinimumClaimEpoch(key)) {
             return () -> createResult(Outcome.STALE_CLAIM).build();
         }
-        if (!appender.isReplacementValid(request)) {
+        Optional<String> replacementRefusal = appender.findReplacementRefusal(request);
+        if (replacementRefusal.isPresent()) {
             return recordRejection(
-                    writeId, createResult(Outcome.INVALID_REPLACEMENT).build());
+                    writeId,
+                    createResult(Outcome.INVALID_REPLACEMENT)
+                            .setMessage(replacementRefusal.get())
+                            .build());
         }
-        appender.appendPayout(request, write.getBody(), 0);
+        appender.appendPayout(
+                new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()), write.getBody(), 0);
         return () ->
                 createResult(Outcome.CREATED).setPayout(state.getPayout(key)).build();
     }

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
-import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
@@ -61,8 +61,11 @@ public final class ClientEndpoints {
         }
         String headerKey = keyHeaders.isEmpty() ? null : Query.decodeUtf8("idempotency_key", keyHeaders.getFirst());
         BodyReader.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, body -> {
-            PayoutRequest request = JsonBody.readValue(body, parser -> PayoutJson.readRequest(parser, headerKey));
-            router.writePayouts(List.of(request), exchange.getToken(), exchange.createCallback(response -> {
+            PayoutSubmission request = JsonBody.readValue(
+                    body,
+                    parser -> PayoutJson.readSubmission(
+                            parser, headerKey, exchange.getCredential().name()));
+            router.submitPayouts(List.of(request), exchange.getToken(), exchange.createCallback(response -> {
                 exchange.setToken(response.token());
                 WrittenPayout written = Item.from(response.results().getFirst()).getOrThrow();
                 exchange.reply(written.replayed() ? 200 : 201, json -> writeWrittenPayout(json, written));
@@ -75,23 +78,28 @@ public final class ClientEndpoints {
                 exchange,
                 ApiLimits.MAX_BATCH_BODY_BYTES,
                 body -> JsonBody.readArray(
-                        exchange, body, "payouts", ClientEndpoints::readPayoutItem, items -> write(exchange, items)));
+                        exchange,
+                        body,
+                        "payouts",
+                        parser -> readPayoutItem(parser, exchange),
+                        items -> write(exchange, items)));
     }
 
-    private void write(Exchange exchange, List<Item<PayoutRequest>> items) {
+    private void write(Exchange exchange, List<Item<PayoutSubmission>> items) {
         if (items.isEmpty()) {
             throw Problem.createInvalidField("payouts", "must have at least 1 item");
         }
-        ClientEndpoints.<PayoutRequest, WrittenPayout>callBatch(
+        ClientEndpoints.<PayoutSubmission, WrittenPayout>callBatch(
                 exchange,
                 items,
-                (requests, callback) -> router.writePayouts(requests, exchange.getToken(), callback),
+                (requests, callback) -> router.submitPayouts(requests, exchange.getToken(), callback),
                 results -> Item.replyResults(exchange, results, this::writeWrittenPayout));
     }
 
-    private static Item<PayoutRequest> readPayoutItem(JsonParser parser) throws IOException {
+    private static Item<PayoutSubmission> readPayoutItem(JsonParser parser, Exchange exchange) throws IOException {
         try {
-            return Item.succeed(PayoutJson.readRequest(parser));
+            return Item.succeed(PayoutJson.readSubmission(
+                    parser, null, exchange.getCredential().name()));
         } catch (InvalidPayoutException e) {
             return Item.fail(Problem.from(e));
         }
