@@ -37,6 +37,7 @@ final class LoopRuntime {
         boolean isFirstLoop = peerName.equals(context.config().name()) || peerName.endsWith("#0");
         Conditions conditions =
                 isFirstLoop ? context.conditions() : context.conditions().createForOtherLoop();
+        conditions.addSource(network::reportDuplicates);
         environment = new Environment(
                 context.config().name(),
                 loop,

@@ -29,7 +29,7 @@ import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection: preamble, TLS handshake, identity check, and then frames in both directions.
+ * One TCP connection: preamble, TLS handshake, identity check, a hello with each end's instance ID, and then frames in both directions.
  *
  * <p>Timeouts count the network's ticks instead of elapsed time, so a pause of this process closes nothing. Each end
  * sends a keepalive when it has been idle, and any received byte resets the timeout, so a slow transfer survives.
@@ -58,6 +58,8 @@ final class Connection {
     private @Nullable ByteBuf writeBuffer;
     private @Nullable CloseReason closeReason;
     private boolean established;
+    private boolean accepted;
+    private boolean helloReceived;
     private boolean flushRequested;
     private long unsentBytes;
     private int ticksSinceRead;
@@ -102,11 +104,26 @@ final class Connection {
         peerCertificate = certificate;
         established = true;
         ticksSinceRead = 0;
-        boolean accepted = link == null;
+        accepted = link == null;
         link = network.getLink(peer, lane);
-        link.handleEstablished(this, accepted);
-        if (accepted) {
-            // In TLS 1.3 the client finishes first. This frame tells it that its certificate was accepted.
+        prepareWriteBuffer(Long.BYTES).writeLong(network.getInstances().getOwnInstanceId());
+        addUnsentBytes(Long.BYTES);
+        if (!accepted) {
+            link.handleEstablished(this, false);
+        }
+    }
+
+    /** An accepted connection carries messages only once its peer is known to be no duplicate. */
+    private void receiveHello(Link peerLink, long instanceId) {
+        helloReceived = true;
+        if (!network.admitConnection(peerLink.getPeer(), this, instanceId, accepted)) {
+            network.logWarning(
+                    "Refused the connection of peer=%s from address=%s: another process with that name is connected"
+                            .formatted(peerLink.getPeer(), channel.remoteAddress()));
+            close(CloseReason.REJECTED);
+        } else if (accepted) {
+            peerLink.handleEstablished(this, true);
+            // In TLS 1.3 the client finishes first. This frame tells it that it was accepted.
             sendKeepalive();
         }
     }
@@ -208,6 +225,7 @@ final class Connection {
         network.getMetrics().recordClose(closeReason);
         network.removeConnection(this);
         if (link != null) {
+            network.getInstances().removeConnection(link.getPeer(), this);
             link.handleClosed(this, closeReason);
         }
     }
@@ -307,6 +325,12 @@ final class Connection {
                 return;
             }
             Link sourceLink = requireNonNull(link);
+            if (!helloReceived) {
+                if (input.readableBytes() >= Long.BYTES) {
+                    receiveHello(sourceLink, input.readLong());
+                }
+                return;
+            }
             Envelope envelope = network.getCodec().decode(input);
             sourceLink.resetBackoff();
             if (envelope != null) {

@@ -87,6 +87,14 @@ final class Link {
         scheduleDial();
     }
 
+    /** Dials although the peer has connected, to learn which process answers at its address. */
+    void dialBack() {
+        if (dialedConnection == null && !connecting) {
+            connecting = true;
+            network.dial(peer, this::handleDialResult);
+        }
+    }
+
     void dropExpiredMessages() {
         while (!queue.isEmpty()
                 && network.getLoop().monotonicMillis() - queue.element().queuedAtMs() > MAX_QUEUE_TIME_MS) {

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.transport;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -32,6 +33,7 @@ public final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
     private static final int MAX_HANDSHAKING_CONNECTIONS = 2_048;
     private static final int MAX_WARNINGS_PER_TICK = 2;
+    private static final int UNREACHABLE_WARNING_TICKS = 10_000 / Connection.TICK_MS;
 
     /** The other half is for received frames and for the encrypted copies of the frames that are being written. */
     private static final long MAX_UNSENT_BYTES = PlatformDependent.maxDirectMemory() / 2;
@@ -45,6 +47,7 @@ public final class NettyNetwork implements Network {
     private final TlsIdentity identity;
     private final TransportMetrics metrics;
     private final Dialer dialer;
+    private final PeerInstances instances;
     private final FrameCodec codec = new FrameCodec();
     private final Map<String, Map<Lane, Link>> linksByPeer = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
@@ -61,6 +64,8 @@ public final class NettyNetwork implements Network {
     private long unsentBytes;
     private int warningCount;
     private boolean closed;
+    private boolean reachableByName;
+    private int tickCount;
 
     /**
      * Creates a network that can dial at once.
@@ -80,6 +85,7 @@ public final class NettyNetwork implements Network {
         this.identity = identity;
         this.metrics = new TransportMetrics(registry);
         this.dialer = new Dialer(loop);
+        this.instances = new PeerInstances(loop);
         loop.execute(this::runTick);
     }
 
@@ -149,6 +155,45 @@ public final class NettyNetwork implements Network {
         Connection connection = addConnection(channel);
         handshakingConnections.add(connection);
         connection.startServer();
+    }
+
+    /** Returns whether {@code connection} may be used, on which {@code peer} has sent its {@code instanceId}. */
+    boolean admitConnection(String peer, Connection connection, long instanceId, boolean accepted) {
+        reachableByName |= accepted;
+        if (!canDial(peer)) {
+            return true;
+        }
+        if (!accepted) {
+            instances.recordDialed(peer, instanceId);
+        }
+        boolean admitted = instances.admitConnection(peer, connection, instanceId);
+        // A node takes no epoch until a peer has dialed it, and that must not depend on a router.
+        boolean provesReachability = hasKind(processName, ProcessKind.WITNESS) && hasKind(peer, ProcessKind.NODE);
+        if (!instances.isVerified(peer, instanceId) && (!admitted || provesReachability)) {
+            getLink(peer, Lane.BULK).dialBack();
+        }
+        return admitted;
+    }
+
+    private boolean hasKind(String process, ProcessKind kind) {
+        return getTopology()
+                .findProcess(process)
+                .filter(spec -> spec.kind() == kind)
+                .isPresent();
+    }
+
+    @Override
+    public boolean isReachableByName() {
+        return reachableByName;
+    }
+
+    /** Reports the peers that run twice. */
+    public void reportDuplicates(Conditions.Sink sink) {
+        instances.reportConditions(sink);
+    }
+
+    PeerInstances getInstances() {
+        return instances;
     }
 
     boolean isExpected(Preamble preamble) {
@@ -241,6 +286,13 @@ public final class NettyNetwork implements Network {
             return;
         }
         warningCount = 0;
+        if (!reachableByName
+                && ++tickCount % UNREACHABLE_WARNING_TICKS == 0
+                && hasKind(processName, ProcessKind.NODE)) {
+            LOG.warn(
+                    "No peer has connected to this node, so it takes no epoch. Check the address that their topology files give for name={}, and whether another process has that name.",
+                    processName);
+        }
         handshakingConnections.removeIf(Connection::isEstablished);
         closeConnectionsToOldAddresses();
         List.copyOf(connections).forEach(Connection::handleTick);

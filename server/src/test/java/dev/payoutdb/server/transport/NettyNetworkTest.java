@@ -198,6 +198,29 @@ class NettyNetworkTest {
     }
 
     @Test
+    void refusesASecondProcessWithThePeersName() throws Exception {
+        TestPeer original = startPeer(WEST);
+        TestPeer east = startPeer(EAST);
+        original.send(EAST, QUERY);
+        east.waitForMessage();
+        Address address = TestTopologies.allocateAddress();
+        TestPeer clone = startPeer(
+                TestTopologies.replaceProcess(
+                        topology,
+                        ProcessConfig.createNode(WEST, "west", 0, address, address, TestTopologies.allocateAddress())),
+                WEST,
+                locateSecrets(WEST));
+
+        clone.send(EAST, QUERY);
+        await().atMost(TIMEOUT).until(() -> east.countClosed("rejected") > 0);
+        east.send(WEST, STATUS);
+
+        assertThat(original.waitForMessage()).isEqualTo(new Received(EAST, STATUS));
+        assertThat(east.received).isEmpty();
+        assertThat(clone.network.isReachableByName()).isFalse();
+    }
+
+    @Test
     void sendsNothingToAListenerWithARevokedCertificate() {
         TestPeer west = startPeer(WEST);
         TestPeer east = startPeer(revokeCertificate(WEST), EAST, locateSecrets(EAST));
@@ -386,6 +409,8 @@ class NettyNetworkTest {
         Socket plain = openSocket();
         plain.getOutputStream().write(new Preamble(source, WEST, lane).encode());
         Socket socket = tls.context().getSocketFactory().createSocket(plain, "localhost", plain.getPort(), true);
+        new DataOutputStream(socket.getOutputStream()).writeLong(1);
+        socket.getInputStream().skipNBytes(Long.BYTES);
         assertThat(socket.getInputStream().readNBytes(FrameCodec.HEADER_BYTES)).containsOnly(0);
         return socket;
     }
