@@ -83,6 +83,7 @@ final class BatchWrite {
             }
         }
         sequencesByKey.values().forEach(WriteSequence::submitRun);
+        admitted.stream().filter(write -> write.creationRefusal != null).forEach(this::resumeAccount);
     }
 
     private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
