@@ -7,6 +7,7 @@ import dev.payoutdb.client.model.Health;
 import dev.payoutdb.client.model.OperatorAction;
 import dev.payoutdb.client.model.OutboxState;
 import dev.payoutdb.client.model.Outcome;
+import dev.payoutdb.client.model.PayRunCount;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Promotion;
@@ -70,6 +71,68 @@ public final class OperatorClient {
     /** Returns a scan for several ranges, which detects that positions have changed between them. */
     public PayoutScan openPayoutScan() {
         return new PayoutScan(executor);
+    }
+
+    /** Lists the payouts that workers still wait for. A null {@code state} matches all. */
+    public Listing<Payout> listOwedPayouts(@Nullable PayoutState state) {
+        return createListing(ApiRequest.addParameter("/v1/payouts?owed=true", "state", state), null, Payout.class);
+    }
+
+    /** Lists the payouts with a receipt that conflicts with their content or their resolution, until an operator settles it. */
+    public Listing<Payout> listConflicts() {
+        return createListing("/v1/payouts?conflict=true", null, Payout.class);
+    }
+
+    public Export exportConflicts() {
+        return createExport("/v1/payout-export?conflict=true", null, null);
+    }
+
+    /** Selects a pay run's payouts for an export. A null {@code state} matches all. */
+    public Export exportPayRun(String payRunId, @Nullable PayoutState state, boolean onlyOwed) {
+        return createExport(
+                ApiRequest.addParameter("/v1/payout-export?owed=" + onlyOwed, "pay_run_id", payRunId), null, state);
+    }
+
+    /** Lists the pay runs that have payouts in an incident's ledgers, by ID. */
+    public Listing<PayRunCount> listIncidentPayRuns(String incidentId) {
+        return createListing("/v1/incidents/" + ApiRequest.encode(incidentId) + "/pay-runs", null, PayRunCount.class);
+    }
+
+    /**
+     * Records that a payout's conflict was reviewed, which ends its alarm.
+     *
+     * @param receiptsReversed whether the bank confirms that the conflicting receipts moved no money, so that the payout may be
+     *     cancelled and replaced. A false statement can cause a double payment.
+     */
+    public Payout settleConflict(
+            String idempotencyKey,
+            long expectedVersion,
+            String bankConfirmation,
+            boolean receiptsReversed,
+            String reason) {
+        return postBody(
+                "/v1/payouts/" + ApiRequest.encode(idempotencyKey) + "/settle-conflict",
+                Map.of(
+                        "expected_version",
+                        expectedVersion,
+                        "bank_confirmation",
+                        bankConfirmation,
+                        "receipts_reversed",
+                        receiptsReversed,
+                        "reason",
+                        reason),
+                Payout.class);
+    }
+
+    /** Records that failed payouts need no replacement, such as after a payment by cheque. Returns their results in order. */
+    public List<Result> writeOffPayouts(List<String> idempotencyKeys, String reason) {
+        return executor.executeBulk(
+                idempotencyKeys,
+                batch -> new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        "/v1/payout-write-offs",
+                        Map.of("idempotency_keys", batch, "reason", reason)),
+                new SessionTokens());
     }
 
     /** Selects payouts for an export. A null filter matches all. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -46,6 +47,15 @@ final class RequestExecutor implements AutoCloseable {
                 problem = new Problem(503, "shard_unavailable", "No primary answers for " + target, null, null, null);
             }
             return new Transport.Reply<>(value, problem, reply.retryAfter());
+        });
+    }
+
+    /** Repeats {@code attempt} with backoff until it has a result, or else fails with {@code shard_unavailable} and {@code detail}. */
+    <T> T retryUntilPresent(Supplier<Optional<T>> attempt, String detail) {
+        Problem problem = new Problem(503, "shard_unavailable", detail, null, null, null);
+        return retry(ApiRequest.Kind.READ, () -> {
+            T value = attempt.get().orElse(null);
+            return new Transport.Reply<>(value, value == null ? problem : null, Duration.ZERO);
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.payoutdb.client;
 
 import dev.payoutdb.client.model.Account;
+import dev.payoutdb.client.model.ChangePage;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import java.time.Duration;
@@ -116,6 +117,59 @@ public final class Session {
                 idempotencyKeys,
                 batch -> new ApiRequest(ApiRequest.Kind.READ, target, Map.of("idempotency_keys", batch)),
                 tokens);
+    }
+
+    /** Stops a payout that is not sent yet. It fails with {@code precondition_failed} if it is too late. */
+    public Payout cancelPayout(String idempotencyKey, String reason) {
+        return cancelPayouts(List.of(idempotencyKey), reason).get(0).getOrThrow();
+    }
+
+    /** As {@link #cancelPayout}, for any number of payouts, not atomically. Returns their results in order. */
+    public List<Result> cancelPayouts(List<String> idempotencyKeys, String reason) {
+        return executor.executeBulk(
+                idempotencyKeys,
+                batch -> new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        "/v1/payout-cancellations",
+                        Map.of("idempotency_keys", batch, "reason", reason)),
+                tokens);
+    }
+
+    /**
+     * Pays a cancelled, declined or returned payout again from its stored request, and returns the replacement. Its key is derived
+     * from {@code idempotencyKey}, so a repeated call returns the same one.
+     */
+    public Payout reissuePayout(String idempotencyKey) {
+        return reissuePayouts(List.of(idempotencyKey)).get(0).getOrThrow();
+    }
+
+    /** As {@link #reissuePayout}, for any number of payouts, not atomically. Returns their results in order. */
+    public List<Result> reissuePayouts(List<String> idempotencyKeys) {
+        return executor.executeBulk(
+                idempotencyKeys,
+                batch -> new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/payout-reissues", Map.of("idempotency_keys", batch)),
+                tokens);
+    }
+
+    /** Returns the operations on the pay run {@code payRunId}, which need not exist yet. */
+    public PayRunClient openPayRun(String payRunId) {
+        return new PayRunClient(executor, tokens, payRunId);
+    }
+
+    /** Returns a cursor of the change feed that skips every change up to now. */
+    public String getCurrentChangeCursor() {
+        return executor.execute(
+                        new ApiRequest(ApiRequest.Kind.READ, "/v1/payout-changes?start=now", null),
+                        tokens,
+                        ChangePage.class)
+                .nextCursor();
+    }
+
+    /** Returns up to {@code limit} payouts that were created or have changed after {@code cursor}, or since the beginning if it is null. */
+    public ChangePage readChanges(@Nullable String cursor, int limit) {
+        String target = ApiRequest.addParameter("/v1/payout-changes?limit=" + limit, "cursor", cursor);
+        return executor.execute(new ApiRequest(ApiRequest.Kind.READ, target, null), tokens, ChangePage.class);
     }
 
     public Optional<Account> findAccount(String accountId) {

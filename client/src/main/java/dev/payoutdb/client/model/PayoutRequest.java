@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * An order to pay. Store {@code idempotencyKey}, or derive it from stored data, before the first submission.
  *
  * @param amountMinor the amount in the currency's minor unit, such as cents
- * @param replaces the key of a cancelled payout of the same account
+ * @param replaces the key of a cancelled, declined or returned payout of the same account
+ * @param payRunId the pay run, which the key's first submission decides
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record PayoutRequest(
@@ -21,7 +22,8 @@ public record PayoutRequest(
         Destination destination,
         @Nullable String reference,
         @Nullable Map<String, String> metadata,
-        @Nullable String replaces) {
+        @Nullable String replaces,
+        @Nullable String payRunId) {
     public PayoutRequest {
         requireNonNull(idempotencyKey, "idempotencyKey is null");
         metadata = metadata == null ? null : Map.copyOf(metadata);
@@ -30,5 +32,31 @@ public record PayoutRequest(
     public PayoutRequest(
             String idempotencyKey, String accountId, long amountMinor, String currency, Destination destination) {
         this(idempotencyKey, accountId, amountMinor, currency, destination, null, null, null);
+    }
+
+    /** Creates a request in no pay run. */
+    public PayoutRequest(
+            String idempotencyKey,
+            String accountId,
+            long amountMinor,
+            String currency,
+            Destination destination,
+            @Nullable String reference,
+            @Nullable Map<String, String> metadata,
+            @Nullable String replaces) {
+        this(idempotencyKey, accountId, amountMinor, currency, destination, reference, metadata, replaces, null);
+    }
+
+    public PayoutRequest withPayRunId(@Nullable String newPayRunId) {
+        return new PayoutRequest(
+                idempotencyKey,
+                accountId,
+                amountMinor,
+                currency,
+                destination,
+                reference,
+                metadata,
+                replaces,
+                newPayRunId);
     }
 }

@@ -1,0 +1,150 @@
+package dev.payoutdb.client;
+
+import dev.payoutdb.client.model.ManifestResult;
+import dev.payoutdb.client.model.PayRun;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.StreamSupport;
+
+/**
+ * Decides whether a file belongs to a pay run, and commits its keys. The digest of the keys is committed first, by a
+ * compare-and-set. So one of two concurrent files wins, and a file whose upload was interrupted is recognized.
+ */
+final class ManifestRegistration {
+    private static final int DIGEST_BITS = 256;
+
+    record KeySet(String digest) {}
+
+    record Manifest(long version, boolean mayBeLost, List<KeySet> keySets) {}
+
+    record DerivedKeys(String keyPrefix, long keyCount, List<Integer> unavailableShards) {}
+
+    private final RequestExecutor executor;
+    private final SessionTokens tokens;
+    private final String path;
+    private final Iterable<String> keys;
+    private final String digest;
+    private final long keyCount;
+
+    ManifestRegistration(RequestExecutor executor, SessionTokens tokens, String path, Iterable<String> keys) {
+        this.executor = executor;
+        this.tokens = tokens;
+        this.path = path;
+        this.keys = keys;
+        // A sum does not depend on the order of the rows.
+        MessageDigest sha256 = createSha256();
+        BigInteger sum = BigInteger.ZERO;
+        long count = 0;
+        for (String key : keys) {
+            sum = sum.add(new BigInteger(1, sha256.digest(key.getBytes(StandardCharsets.UTF_8))));
+            count++;
+        }
+        digest = sum.mod(BigInteger.ONE.shiftLeft(DIGEST_BITS)).toString(16);
+        keyCount = count;
+    }
+
+    private static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException error) {
+            throw new IllegalStateException("Every Java platform has SHA-256", error);
+        }
+    }
+
+    ManifestResult registerKeys(boolean addKeys) {
+        return executor.retryUntilPresent(
+                () -> tryRegistration(addKeys),
+                "The pay run's earlier keys cannot be checked while a shard is unavailable. No payout was submitted.");
+    }
+
+    /** Returns nothing if an unavailable shard or a concurrent file leaves the decision open. */
+    private Optional<ManifestResult> tryRegistration(boolean addKeys) {
+        Manifest manifest = readResource("/manifest", Manifest.class);
+        ManifestKeySender lookup = sendKeys(ApiRequest.Kind.READ, "/manifest/key-lookups", index -> true);
+        BitSet newIndexes = lookup.newIndexes;
+        boolean areAllKeysKnown = newIndexes.isEmpty() && lookup.unavailableIndexes.isEmpty();
+        if (!areAllKeysKnown && !manifest.keySets().contains(new KeySet(digest))) {
+            Optional<Boolean> isAccepted = addKeys ? Optional.of(true) : isFirstFile(manifest, lookup);
+            if (!isAccepted.orElse(false)) {
+                return isAccepted.map(refusal -> new ManifestResult(false, newIndexes));
+            }
+            if (!addKeySet(manifest.version())) {
+                return Optional.empty();
+            }
+        }
+        // The digest also covers a key whose shard is unavailable now.
+        sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", newIndexes::get);
+        return Optional.of(new ManifestResult(true, newIndexes));
+    }
+
+    /**
+     * Returns whether the run has no manifest, and no key that the file lacks. A run has keys without a manifest if release 0.3.0
+     * paid it, or a restore lost the manifest. A key that the file lacks may be the earlier spelling of one of its new keys.
+     */
+    private Optional<Boolean> isFirstFile(Manifest manifest, ManifestKeySender lookup) {
+        if (manifest.version() > 0) {
+            return lookup.newIndexes.isEmpty() ? Optional.empty() : Optional.of(false);
+        }
+        DerivedKeys derived = readResource("/derived-key-count", DerivedKeys.class);
+        long lineCount = countLines();
+        BitSet unknownIndexes = (BitSet) lookup.newIndexes.clone();
+        unknownIndexes.or(lookup.unavailableIndexes);
+        long knownCount = keyCount - unknownIndexes.cardinality();
+        boolean isComplete = lookup.unavailableIndexes.isEmpty()
+                && derived.unavailableShards().isEmpty();
+        if (knownCount == 0 && derived.keyCount() == 0 && lineCount == 0) {
+            return isComplete || !manifest.mayBeLost() ? Optional.of(true) : Optional.empty();
+        }
+        if (!isComplete || readResource("/manifest", Manifest.class).version() > 0) {
+            return Optional.empty();
+        }
+        // Only derived keys can be enumerated. The file has them all if it has as many, and the run has no others.
+        return Optional.of(knownCount == derived.keyCount()
+                && knownCount >= lineCount
+                && StreamSupport.stream(keys.spliterator(), false)
+                        .allMatch(key -> key.startsWith(derived.keyPrefix())));
+    }
+
+    private long countLines() {
+        try {
+            PayRun run = readResource("?allow_partial=true", PayRun.class);
+            return run.payoutCount() - run.replacementCount();
+        } catch (PayoutdbException.NotFoundException error) {
+            return 0;
+        }
+    }
+
+    /** Returns false if another file has taken the version. */
+    private boolean addKeySet(long expectedVersion) {
+        Map<String, Object> body = Map.of("expected_version", expectedVersion, "digest", digest, "key_count", keyCount);
+        try {
+            executor.execute(
+                    new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path + "/manifest/key-sets", body),
+                    tokens,
+                    Manifest.class);
+            return true;
+        } catch (PayoutdbException.PreconditionException error) {
+            return false;
+        }
+    }
+
+    private ManifestKeySender sendKeys(ApiRequest.Kind kind, String suffix, IntPredicate selector) {
+        ManifestKeySender sender = new ManifestKeySender(page -> executor.execute(
+                new ApiRequest(kind, path + suffix, Map.of("idempotency_keys", page)),
+                tokens,
+                ManifestKeySender.KeyReply.class));
+        sender.sendKeys(keys, selector);
+        return sender;
+    }
+
+    private <T> T readResource(String suffix, Class<T> type) {
+        return executor.execute(new ApiRequest(ApiRequest.Kind.READ, path + suffix, null), tokens, type);
+    }
+}

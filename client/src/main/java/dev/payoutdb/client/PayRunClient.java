@@ -1,0 +1,58 @@
+package dev.payoutdb.client;
+
+import dev.payoutdb.client.model.ManifestResult;
+import dev.payoutdb.client.model.PayRun;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The operations on one pay run, in a {@link Session}. It is thread-safe. Methods throw {@link PayoutdbException}. */
+public final class PayRunClient {
+    private final RequestExecutor executor;
+    private final SessionTokens tokens;
+    private final String path;
+
+    PayRunClient(RequestExecutor executor, SessionTokens tokens, String payRunId) {
+        this.executor = executor;
+        this.tokens = tokens;
+        path = "/v1/pay-runs/" + ApiRequest.encode(payRunId);
+    }
+
+    /**
+     * Commits a file's keys to the run's manifest. Call it before the file's first payout, and submit nothing unless the result
+     * is accepted. A later file is accepted only if the run has all its keys, so that a rewritten ID is not paid again.
+     *
+     * @param keys distinct keys; they are iterated several times, and must come in the same order each time
+     * @param addKeys whether to accept keys that the run does not have
+     */
+    public ManifestResult registerKeys(Iterable<String> keys, boolean addKeys) {
+        return new ManifestRegistration(executor, tokens, path, keys).registerKeys(addKeys);
+    }
+
+    /** Returns the run's current sums. It fails with {@code not_found} for an unknown run, and if a shard is unavailable. */
+    public PayRun getSummary() {
+        return executor.execute(new ApiRequest(ApiRequest.Kind.READ, path, null), tokens, PayRun.class);
+    }
+
+    /** Lists the run's payouts by shard, and in log order. A null {@code state} matches all. */
+    public Listing<Payout> listPayouts(@Nullable PayoutState state) {
+        return executor.list(ApiRequest.addParameter(path + "/payouts", "state", state), tokens, Payout.class);
+    }
+
+    /** Lists the payouts that are pending or uncertain, or have failed and need a replacement. */
+    public Listing<Payout> listOwedPayouts() {
+        return executor.list(path + "/payouts?owed=true", tokens, Payout.class);
+    }
+
+    /**
+     * Permanently stops the run's unsent payouts, and all that are submitted to it later. In the result, a payout that is not
+     * cancelled was too late.
+     */
+    public PayRun cancelPayRun(String reason) {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path + "/cancel", Map.of("reason", reason)),
+                tokens,
+                PayRun.class);
+    }
+}
