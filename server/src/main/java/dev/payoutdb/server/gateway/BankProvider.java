@@ -34,6 +34,23 @@ public interface BankProvider extends AutoCloseable {
      */
     void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult);
 
+    /**
+     * Sends one request, at most once, if {@code gate} permits it. The gateway calls only this form. An adapter that
+     * overrides it, to encode the request before it asks and to report the end of the write, leaves fewer payouts
+     * uncertain when the gateway dies.
+     */
+    default void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
+        gate.requestPermission(permitted -> {
+            if (permitted && isReady()) {
+                submit(bodies, deadlineNanos, onResult);
+                gate.reportWritten();
+            } else {
+                onResult.accept(
+                        new SubmitResult.NotWritten(permitted ? "The adapter is not ready" : WriteGate.DENIAL_REASON));
+            }
+        });
+    }
+
     /** Reads every receipt of up to 1,000 keys, duplicates included. */
     void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult);
 

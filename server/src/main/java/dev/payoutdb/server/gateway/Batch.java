@@ -5,6 +5,10 @@ import java.util.List;
 
 /** A committed outbox batch that a primary handed over. */
 record Batch(IssuedPull pull, long position, List<ByteString> bodies, long receivedAtMs) {
+    boolean hasSameRecorders(Batch other) {
+        return pull.recorders().equals(other.pull.recorders());
+    }
+
     int getPayoutCount() {
         return bodies.size();
     }

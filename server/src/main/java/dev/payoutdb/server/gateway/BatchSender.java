@@ -38,6 +38,7 @@ final class BatchSender {
     private final RequestLimiter limiter;
     private final ReceiptStore store;
     private final List<ShardPuller> pullers;
+    private final WriteGrants grants;
     private final Deque<Batch> queue = new ArrayDeque<>();
     private final RateMeter sentPayouts = new RateMeter(RATE_WINDOW_MS);
     private final DistributionSummary requestSizes;
@@ -51,12 +52,14 @@ final class BatchSender {
             BankProvider provider,
             RequestLimiter limiter,
             ReceiptStore store,
-            List<ShardPuller> pullers) {
+            List<ShardPuller> pullers,
+            WriteGrants grants) {
         this.environment = environment;
         this.provider = provider;
         this.limiter = limiter;
         this.store = store;
         this.pullers = pullers;
+        this.grants = grants;
         this.requestSizes = environment.metrics().summary("payoutdb.gateway.request.payouts");
         this.requestDurations = environment.metrics().timer("payoutdb.gateway.request.duration");
     }
@@ -78,8 +81,9 @@ final class BatchSender {
         return sentPayouts.getRatePerSecond(nowMs);
     }
 
+    /** Returns whether there are batches that a request could take now. */
     boolean hasBatches() {
-        return !queue.isEmpty();
+        return !queue.isEmpty() && grants.hasCapacity();
     }
 
     /** Returns whether a request is full, or its oldest batch has waited long enough. */
@@ -123,7 +127,8 @@ final class BatchSender {
             Batch batch = batches.next();
             if (bodies.size() + batch.getPayoutCount() <= requestSize
                     && !batch.pull().isExpired(nowNanos)
-                    && getTable(batch).beginWrite(batch.pull().getSequence())) {
+                    && (members.isEmpty() || batch.hasSameRecorders(members.getFirst()))
+                    && getTable(batch).selectBatch(batch.pull().getSequence())) {
                 batches.remove();
                 members.add(batch);
                 bodies.addAll(batch.bodies());
@@ -137,10 +142,11 @@ final class BatchSender {
         inFlightRequestCount++;
         limiter.takePermit();
         sentPayouts.add(environment.loop().monotonicMillis(), bodies.size());
-        provider.submit(bodies, nowNanos + timeoutNanos, result -> {
+        WriteGrants.Gate gate = grants.openGate(members);
+        provider.submit(bodies, nowNanos + timeoutNanos, gate, result -> {
             inFlightRequestCount--;
             requestDurations.record(environment.loop().nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
-            handleResult(members, result);
+            handleResult(members, gate.close(result));
         });
         requestSizes.record(bodies.size());
     }

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It pulls from every shard's primary while it can send. The primary commits a batch that names the pull and this
  * incarnation, and hands it over. {@link PullTable} then lets it be either written or abandoned, never both, and a
- * primary batches a payout again only after an attestation that it was abandoned.
+ * primary batches a payout again only after an attestation that it was abandoned. {@link WriteGrants} lets recorders give
+ * that attestation after this process has died.
  */
 public final class Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
@@ -55,6 +56,8 @@ public final class Gateway {
     private final long incarnation;
     private final List<ShardPuller> pullers = new ArrayList<>();
 
+    private final RecorderDirectory recorders;
+    private final WriteGrants grants;
     private final ReceiptStore store;
     private final ProviderChannels channels;
     private final List<Runnable> stopCallbacks = new ArrayList<>();
@@ -73,12 +76,16 @@ public final class Gateway {
     public Gateway(Environment environment, ProviderSource providers, KeyValueStore rows) {
         this.environment = environment;
         this.incarnation = environment.createRandomId();
+        this.recorders = new RecorderDirectory(environment, incarnation);
+        this.grants = new WriteGrants(environment, recorders, pullers);
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
-            pullers.add(new ShardPuller(environment, shard, incarnation));
+            pullers.add(new ShardPuller(environment, shard, incarnation, recorders));
         }
         this.store = new ReceiptStore(environment, rows);
         this.channels = new ProviderChannels(
-                providers, pullers, (id, provider) -> new ProviderChannel(environment, id, provider, store, pullers));
+                providers,
+                pullers,
+                (id, provider) -> new ProviderChannel(environment, id, provider, store, pullers, grants));
     }
 
     private static ProviderSource createFixedSource(String providerId, BankProvider provider) {
@@ -107,7 +114,7 @@ public final class Gateway {
     }
 
     /**
-     * Stops pulling, abandons what is unwritten, waits a bounded time for the requests in flight, and makes the final
+     * Stops pulling, abandons what is unwritten, waits a bounded time for open requests and pulls, and makes the final
      * list durable. {@code onStopped} then runs on the loop, and the store is not used again.
      */
     public void stop(Runnable onStopped) {
@@ -119,7 +126,8 @@ public final class Gateway {
         if (phase == Phase.RUNNING) {
             phase = Phase.DRAINING;
             drainDeadlineMs = environment.loop().monotonicMillis() + DRAIN_TIMEOUT_MS;
-            pullers.forEach(ShardPuller::abandonAllUnwritten);
+            // The pulls stay open, so that a batch that a primary still commits for one is reported as abandoned.
+            pullers.forEach(puller -> puller.getTable().abandonAllUnwritten());
             channels.getOpenChannels().forEach(channel -> channel.getSender().removeUnsendableBatches());
             // The list is already valid, since it can only shrink. A kill during the drain then loses no attestation.
             writeFinalList();
@@ -129,11 +137,13 @@ public final class Gateway {
     private void runTick() {
         long nowMs = environment.loop().monotonicMillis();
         channels.getOpenChannels().forEach(channel -> channel.checkTimeouts(nowMs));
+        grants.checkTimeouts(nowMs);
         if (phase == Phase.RUNNING) {
+            recorders.sendProbesIfDue(nowMs);
             pullers.forEach(puller -> puller.checkTimeouts(nowMs));
             channels.reloadProviders();
             channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs));
-        } else if (phase == Phase.DRAINING && (countRequestsInFlight() == 0 || nowMs >= drainDeadlineMs)) {
+        } else if (phase == Phase.DRAINING && (isDrained() || nowMs >= drainDeadlineMs)) {
             phase = Phase.FLUSHING;
             writeFinalList();
             store.close();
@@ -144,6 +154,10 @@ public final class Gateway {
             return;
         }
         environment.loop().schedule(TICK_MS, this::runTick);
+    }
+
+    private boolean isDrained() {
+        return countRequestsInFlight() == 0 && pullers.stream().noneMatch(ShardPuller::isAwaitingHandover);
     }
 
     private int countRequestsInFlight() {
@@ -160,6 +174,8 @@ public final class Gateway {
             case HANDOVER -> handleHandover(puller, peer, envelope.getHandover());
             case BATCH_QUERY -> handleBatchQuery(puller, peer, envelope);
             case RECEIPT_READ -> handleReceiptRead(peer, envelope);
+            case RECORDER_PROBE_REPLY -> recorders.handleProbeReply(peer, envelope.getRecorderProbeReply());
+            case GRANT_REPLY -> grants.handleGrantReply(peer, envelope);
             case NODE_STATUS -> {
                 NodeStatus status = envelope.getNodeStatus();
                 puller.observePrimary(status.getEpoch(), status.getPrimary());

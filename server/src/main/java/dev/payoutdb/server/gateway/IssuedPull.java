@@ -1,6 +1,8 @@
 package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.RecorderId;
+import java.util.List;
 
 /**
  * A pull that this incarnation sent.
@@ -8,6 +10,7 @@ import dev.payoutdb.core.proto.PullId;
  * @param prepaidCount the payouts for which {@link PullScheduler} has already reserved capacity
  * @param openPullCount the shard's open pulls when this one was sent, including it
  * @param deadlineNanos the send deadline, counted from the moment before the pull was sent
+ * @param recorders those whose grants the write needs
  */
 record IssuedPull(
         int shard,
@@ -18,7 +21,8 @@ record IssuedPull(
         int prepaidCount,
         int openPullCount,
         long sentAtNanos,
-        long deadlineNanos) {
+        long deadlineNanos,
+        List<RecorderId> recorders) {
     long getSequence() {
         return id.getSequence();
     }

@@ -27,13 +27,14 @@ final class ProviderChannel {
             String providerId,
             BankProvider provider,
             ReceiptStore store,
-            List<ShardPuller> pullers) {
+            List<ShardPuller> pullers,
+            WriteGrants grants) {
         this.providerId = providerId;
         this.provider = provider;
         long nowMs = environment.loop().monotonicMillis();
         this.limiter = new RequestLimiter(provider, nowMs);
         this.scheduler = new PullScheduler(pullers, providerId, provider, limiter, nowMs);
-        this.sender = new BatchSender(environment, provider, limiter, store, pullers);
+        this.sender = new BatchSender(environment, provider, limiter, store, pullers, grants);
         this.lookups = new ReceiptLookupQueue(provider, limiter);
         this.scanner = new ReceiptLogScanner(environment, provider, limiter);
     }

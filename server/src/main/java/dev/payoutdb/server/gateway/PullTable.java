@@ -12,9 +12,9 @@ import java.util.TreeMap;
  * The send state of one shard's pulls in one gateway incarnation. It alone decides whether a batch may be written.
  *
  * <pre>
- * OPEN -> QUEUED -> WRITING -> WRITTEN
- *   |       |          | (429, or provably unwritten)
- *   +-------+----------+-> abandoned
+ * OPEN -> QUEUED -> SELECTED -> WRITING -> WRITTEN
+ *   |       |          |           | (429, or provably unwritten)
+ *   +-------+----------+-----------+-> abandoned
  * </pre>
  *
  * <p>An abandoned pull has no entry. That is final, because only {@link #issueSequence} creates entries and it never
@@ -30,11 +30,13 @@ final class PullTable {
     private enum State {
         OPEN,
         QUEUED,
+        /** In a request that awaits its write grants. */
+        SELECTED,
         WRITING,
         WRITTEN
     }
 
-    /** OPEN and QUEUED. */
+    /** OPEN, QUEUED and SELECTED. */
     private final NavigableMap<Long, State> unwritten = new TreeMap<>();
     /** WRITING and WRITTEN. */
     private final NavigableMap<Long, State> written = new TreeMap<>();
@@ -52,15 +54,23 @@ final class PullTable {
         return unwritten.replace(sequence, State.OPEN, State.QUEUED);
     }
 
+    /** Returns whether the pull has a batch that is neither abandoned nor being written. */
     boolean isQueued(long sequence) {
-        return unwritten.get(sequence) == State.QUEUED;
+        State state = unwritten.get(sequence);
+        return state == State.QUEUED || state == State.SELECTED;
+    }
+
+    /** Puts the batch into a request. It succeeds at most once for a sequence. */
+    boolean selectBatch(long sequence) {
+        return unwritten.replace(sequence, State.QUEUED, State.SELECTED);
     }
 
     /** Takes the permission to write. It succeeds at most once for a sequence. */
     boolean beginWrite(long sequence) {
-        if (!unwritten.remove(sequence, State.QUEUED)) {
+        if (!isQueued(sequence)) {
             return false;
         }
+        unwritten.remove(sequence);
         written.put(sequence, State.WRITING);
         if (written.size() > MAX_WRITTEN_PULLS) {
             raiseFloor(written.firstKey() + 1);
@@ -107,8 +117,9 @@ final class PullTable {
         written.headMap(floorSequence).clear();
     }
 
-    int getUnwrittenCount() {
-        return unwritten.size();
+    /** Counts the pulls that are in no request yet. */
+    int getUnselectedCount() {
+        return unwritten.size() - Collections.frequency(unwritten.values(), State.SELECTED);
     }
 
     int getWrittenCount() {

@@ -30,6 +30,7 @@ final class ShardPuller {
     private final int shard;
     private final long incarnation;
     private final long requestIdBase;
+    private final RecorderDirectory recorders;
     private final PullTable table = new PullTable();
     private final PipelineDepth pipelineDepth = new PipelineDepth();
     /** The pulls that await a handover, by sequence. */
@@ -42,10 +43,11 @@ final class ShardPuller {
     private long nextPullAtMs;
     private long nextStatusQueryAtMs;
 
-    ShardPuller(Environment environment, int shard, long incarnation) {
+    ShardPuller(Environment environment, int shard, long incarnation, RecorderDirectory recorders) {
         this.environment = environment;
         this.shard = shard;
         this.incarnation = incarnation;
+        this.recorders = recorders;
         this.requestIdBase = environment.createRandomId();
         this.nextPullAtMs = environment.loop().monotonicMillis();
         this.nextStatusQueryAtMs = nextPullAtMs;
@@ -89,6 +91,15 @@ final class ShardPuller {
         openPulls.clear();
     }
 
+    /** Returns whether the primary may still answer a pull with a batch. */
+    boolean isAwaitingHandover() {
+        return !openPulls.isEmpty()
+                && !openPulls
+                        .lastEntry()
+                        .getValue()
+                        .isExpired(environment.loop().nanoTime());
+    }
+
     /** Abandons the open pulls whose send deadline has passed, and looks for the primary if it does not answer. */
     void checkTimeouts(long nowMs) {
         long nowNanos = environment.loop().nanoTime();
@@ -110,11 +121,11 @@ final class ShardPuller {
     }
 
     /**
-     * A pull occupies the pipeline until its batch is being written, so a crash leaves unsent only what was pulled
-     * within one cycle from pull to write. For a quiet shard that is one batch. See journal/send-timing.md.
+     * A pull occupies the pipeline until its batch is in a request, so the gateway holds only what was pulled
+     * within one cycle. For a quiet shard that is one batch. See journal/send-timing.md.
      */
     boolean isPullDue(long nowMs) {
-        return !primary.isEmpty() && nowMs >= nextPullAtMs && table.getUnwrittenCount() < pipelineDepth.get();
+        return !primary.isEmpty() && nowMs >= nextPullAtMs && table.getUnselectedCount() < pipelineDepth.get();
     }
 
     /** Returns whether the shard has recently had more payouts than one pull could take. */
@@ -142,12 +153,14 @@ final class ShardPuller {
                         prepaidCount,
                         openPulls.size() + 1,
                         nowNanos,
-                        deadlineNanos));
+                        deadlineNanos,
+                        recorders.getSelected()));
         nextPullAtMs = nowMs + (backlog ? BACKLOG_PULL_INTERVAL_MS : PULL_INTERVAL_MS);
         Pull.Builder pull = Pull.newBuilder()
                 .setEpoch(epoch)
                 .setPull(id)
                 .setMaxPayouts(maxPayouts)
+                .addAllRecorders(recorders.getSelected())
                 .setProvider(providerId)
                 .setSendDeadlineMs(deadlineMs);
         sendEnvelope(

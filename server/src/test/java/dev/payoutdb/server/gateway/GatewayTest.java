@@ -192,6 +192,10 @@ class GatewayTest {
         loop.advance(10);
         assertThat(stopped).isFalse();
         loop.advance(100);
+        assertThat(stopped)
+                .as("stopped while the primary may still answer the pull")
+                .isFalse();
+        loop.advance(unanswered.getSendDeadlineMs());
         assertThat(stopped).isTrue();
         assertThat(fixture.takeSent(Envelope.MessageCase.PULL)).isEmpty();
 

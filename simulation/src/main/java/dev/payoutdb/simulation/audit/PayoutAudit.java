@@ -179,11 +179,12 @@ final class PayoutAudit {
         cluster.getWorld().trace().countPath("final." + payout.getState().name().toLowerCase(Locale.ROOT));
     }
 
-    /** Only a lost request, or a gateway that crashed after it pulled, may leave a payout uncertain. */
+    /** Only a lost request, or a crashed gateway's batch that no recorder can attest, may leave a payout uncertain. */
     private boolean isUncertaintyExplained(PayoutModel logged) {
         return cluster.getTopology().getSetting(Setting.PROVIDER_REQUEST_BOUND_MS) == 0
                 && (cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
-                        || cluster.hasGatewayCrashed(logged.getLastBatch()));
+                        || (cluster.hasGatewayCrashed(logged.getLastBatch())
+                                && !cluster.getGrantMonitor().canAttest(logged)));
     }
 
     /** Returns whether a forced failover discarded a replacement of {@code logged} that had reached the bank. */

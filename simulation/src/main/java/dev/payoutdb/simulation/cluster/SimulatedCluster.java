@@ -46,6 +46,7 @@ public final class SimulatedCluster {
     private final SimulatedBank bank;
     private final SimulatedEnsemble ensemble;
     private final ProtocolMonitor monitor;
+    private final GrantMonitor grantMonitor;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private Topology topology;
 
@@ -62,6 +63,7 @@ public final class SimulatedCluster {
                         .map(ProcessSpec::name)
                         .toList());
         monitor = new ProtocolMonitor(world, topology);
+        grantMonitor = new GrantMonitor(this);
         network.addSendObserver(monitor::checkPacket);
         bank.addSendObserver(monitor::checkSend);
         for (ProcessKind kind : ProcessKind.values()) {
@@ -99,6 +101,10 @@ public final class SimulatedCluster {
 
     public ProtocolMonitor getMonitor() {
         return monitor;
+    }
+
+    public GrantMonitor getGrantMonitor() {
+        return grantMonitor;
     }
 
     public LogModel getModel(int shard) {

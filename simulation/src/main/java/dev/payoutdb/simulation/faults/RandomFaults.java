@@ -49,6 +49,9 @@ public final class RandomFaults {
             MessageCase.SWITCHOVER_OFFER,
             MessageCase.PROMISE_REPLY,
             MessageCase.WRITE_REPLY,
+            MessageCase.GRANT_REQUEST,
+            MessageCase.GRANT_REPLY,
+            MessageCase.GRANT_QUERY,
             MessageCase.BATCH_REPORT);
 
     private static final List<LogRecord.KindCase> TRIGGER_RECORDS = List.of(
@@ -88,6 +91,7 @@ public final class RandomFaults {
                 this::injectIntoPrimary,
                 this::injectIntoWitness,
                 this::injectIntoGateway,
+                this::disturbRecorder,
                 this::armTrigger,
                 this::armTrigger,
                 this::armTrigger,
@@ -168,6 +172,30 @@ public final class RandomFaults {
 
     private void injectIntoGateway() {
         injectInto(random.drawElement(cluster.getMachines(ProcessKind.GATEWAY)));
+    }
+
+    /** Loses one kind of a recorder's messages, and soon afterwards hits the gateway of its site, the recorder, or both. */
+    private void disturbRecorder() {
+        Machine recorder = random.drawElement(cluster.getMachines(ProcessKind.WITNESS));
+        MessageCase kind = random.drawElement(List.of(
+                MessageCase.RECORDER_PROBE_REPLY,
+                MessageCase.GRANT_REQUEST,
+                MessageCase.GRANT_REPLY,
+                MessageCase.GRANT_REPORT));
+        clock.blockPackets(
+                "recorder-messages-blocked",
+                List.of(recorder.getName(), kind),
+                packet -> packet.hasKind(kind) && packet.involves(recorder.getName()));
+        for (Machine machine : cluster.getMachines(recorder.getSite())) {
+            if ((machine.equals(recorder) || machine.getSpec().kind() == ProcessKind.GATEWAY)
+                    && random.drawChance(0.6)) {
+                world.scheduler().schedule(random.drawLogUniform(20, 2_000), () -> {
+                    if (active) {
+                        injectInto(machine);
+                    }
+                });
+            }
+        }
     }
 
     private void injectIntoAnyMachine() {

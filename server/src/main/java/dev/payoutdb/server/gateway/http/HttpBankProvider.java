@@ -12,6 +12,7 @@ import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
+import dev.payoutdb.server.gateway.WriteGate;
 import dev.payoutdb.server.gateway.http.ProviderExchange.NotWrittenException;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.gateway.http.ProviderExchange.ReplyTooLargeException;
@@ -79,9 +80,15 @@ public final class HttpBankProvider implements BankProvider {
 
     @Override
     public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
+        submit(bodies, deadlineNanos, WriteGate.OPEN, onResult);
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
         // The system clock is read first, so that a pause between the two readings can only shorten the deadline.
         long systemDeadlineNanos = System.nanoTime() + (deadlineNanos - loop.nanoTime());
-        Future<SubmitResult> result = client.sendSubmission(bodies, systemDeadlineNanos, computeMaxReplyBytes(bodies))
+        Future<SubmitResult> result = client.sendSubmission(
+                        bodies, systemDeadlineNanos, computeMaxReplyBytes(bodies), new AsyncWriteGate(gate, loop))
                 .compose(reply -> {
                     if (reply.status() == STATUS_TOO_LARGE) {
                         limits.updateLimits(reply, bodies.size());

@@ -52,6 +52,7 @@ final class ProviderExchange {
     }
 
     private final Promise<Reply> result = Promise.promise();
+    private final Promise<Void> writeEnded = Promise.promise();
     private final BooleanSupplier mayWrite;
     private final int maxReplyBytes;
     private boolean bodyWritten;
@@ -65,6 +66,11 @@ final class ProviderExchange {
     /** The result fails with {@link NotWrittenException} if and only if no byte of the body was written. */
     Future<Reply> getResult() {
         return result.future();
+    }
+
+    /** Completes when the operating system has the whole body, or its write has failed. */
+    Future<Void> getWriteEnded() {
+        return writeEnded.future();
     }
 
     boolean isPastDeadline() {
@@ -101,7 +107,7 @@ final class ProviderExchange {
             return Future.failedFuture(new TimeoutException("The send deadline has passed"));
         }
         bodyWritten = true;
-        return body.length() == 0 ? request.end() : request.end(body);
+        return body.length() == 0 ? request.end() : request.end(body).onComplete(writeEnded);
     }
 
     private Future<?> readReply(HttpClientResponse response) {

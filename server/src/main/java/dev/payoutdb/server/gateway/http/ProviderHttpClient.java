@@ -97,7 +97,8 @@ final class ProviderHttpClient {
     }
 
     /** A connection that has not just carried a reply may be dead, so there the body waits for a status 100. */
-    Future<Reply> sendSubmission(List<ByteString> bodies, long systemDeadlineNanos, int maxReplyBytes) {
+    Future<Reply> sendSubmission(
+            List<ByteString> bodies, long systemDeadlineNanos, int maxReplyBytes, AsyncWriteGate gate) {
         Optional<IdleConnection> idle = pool.acquireNewest();
         boolean usesHandshake =
                 handshake.isEnabled() && idle.isPresent() && !idle.get().hasRecentReply();
@@ -110,13 +111,23 @@ final class ProviderHttpClient {
                 new ProviderExchange(() -> System.nanoTime() - systemDeadlineNanos < 0, maxReplyBytes);
         RequestOptions options = createOptions(HttpMethod.POST, "/v1/submissions")
                 .putHeader("Payout-Count", Integer.toString(bodies.size()));
-        startExchange(idle, exchange, options, SUBMIT_TIMEOUT_MS, request -> {
-            Buffer body = Buffer.buffer(ProviderJson.encodeSubmission(bodies));
-            Future<Void> permission = usesHandshake
-                    ? handshake.writeHeaders(request, body.length(), systemDeadlineNanos)
-                    : Future.succeededFuture();
-            return exchange.run(request, body, permission.andThen(_ -> handshakeEnded.tryComplete()));
-        });
+        // On the I/O thread, the encoding would delay another request between its grant and its write.
+        Future<Buffer> encoded = executeBlocking(() -> Buffer.buffer(ProviderJson.encodeSubmission(bodies)));
+        Future<Void> _ = exchange.getWriteEnded().onComplete(_ -> gate.reportWritten());
+        startExchange(
+                idle,
+                exchange,
+                options,
+                SUBMIT_TIMEOUT_MS,
+                request -> encoded.compose(body -> {
+                    Future<Void> connectionTested = usesHandshake
+                            ? handshake.writeHeaders(request, body.length(), systemDeadlineNanos)
+                            : Future.succeededFuture();
+                    Future<Void> permission = connectionTested
+                            .andThen(_ -> handshakeEnded.tryComplete())
+                            .compose(_ -> gate.requestPermission(context));
+                    return exchange.run(request, body, permission);
+                }));
         return exchange.getResult().andThen(_ -> handshakeEnded.tryComplete());
     }
 

@@ -1,0 +1,154 @@
+package dev.payoutdb.server.gateway;
+
+import com.google.common.collect.EvictingQueue;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.RecorderId;
+import dev.payoutdb.core.proto.RecorderProbe;
+import dev.payoutdb.core.proto.RecorderProbeReply;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Probes the witnesses' recorders, and selects those that new pulls name: the nearest in another site, which outlives
+ * this site, and the nearest in this site, whose grant comes closest to the write. Safety does not depend on the choice.
+ */
+final class RecorderDirectory {
+    private static final long PROBE_INTERVAL_MS = 100;
+    /** Silence is counted in probes, so that a pause of the gateway itself drops no recorder. */
+    private static final int MAX_UNANSWERED_PROBES = 3;
+
+    private static final int ROUND_TRIP_SAMPLE_COUNT = 16;
+    private static final long MAX_ROUND_TRIP_MS = 150;
+    /** Both grants together may take a third of the send deadline. */
+    private static final int ROUND_TRIPS_PER_SEND_DEADLINE = 6;
+    /** A selected recorder stays unless another is this much nearer, because a request's batches must name the same ones. */
+    private static final long HYSTERESIS_MS = 5;
+
+    private static final class Candidate {
+        final Queue<Long> roundTripsMs = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
+        RecorderId id = RecorderId.getDefaultInstance();
+        boolean inOwnSite;
+        int unansweredProbeCount;
+        long answeredProbeSentAtNanos;
+
+        boolean isAnswering() {
+            return !roundTripsMs.isEmpty() && unansweredProbeCount <= MAX_UNANSWERED_PROBES;
+        }
+
+        /** The minimum excludes the time that replies wait in a busy gateway. */
+        long getRoundTripMs() {
+            return Collections.min(roundTripsMs);
+        }
+    }
+
+    private final Environment environment;
+    private final long gatewayIncarnation;
+    private final Map<String, Candidate> candidates = new TreeMap<>();
+    private List<RecorderId> selected = List.of();
+    private long nextProbeAtMs;
+
+    RecorderDirectory(Environment environment, long gatewayIncarnation) {
+        this.environment = environment;
+        this.gatewayIncarnation = gatewayIncarnation;
+        this.nextProbeAtMs = environment.loop().monotonicMillis();
+    }
+
+    /** Returns up to two recorders, in the order in which their grants are requested. */
+    List<RecorderId> getSelected() {
+        return selected;
+    }
+
+    /** Returns false if {@code recorder} is silent or has restarted, so that no grant can be expected from it. */
+    boolean isAvailable(RecorderId recorder) {
+        return findAvailable(recorder).isPresent();
+    }
+
+    boolean hasRoundTripBelow(RecorderId recorder, long limitMs) {
+        return findAvailable(recorder)
+                .filter(candidate -> candidate.getRoundTripMs() < limitMs)
+                .isPresent();
+    }
+
+    private Optional<Candidate> findAvailable(RecorderId recorder) {
+        return Optional.ofNullable(candidates.get(recorder.getName()))
+                .filter(candidate -> candidate.isAnswering() && candidate.id.equals(recorder));
+    }
+
+    void sendProbesIfDue(long nowMs) {
+        if (nowMs < nextProbeAtMs) {
+            return;
+        }
+        nextProbeAtMs = nowMs + PROBE_INTERVAL_MS;
+        Envelope probe = Envelope.newBuilder()
+                .setRecorderProbe(RecorderProbe.newBuilder()
+                        .setGatewayIncarnation(gatewayIncarnation)
+                        .setSentAtNanos(environment.loop().nanoTime()))
+                .build();
+        String ownSite = environment
+                .getTopology()
+                .findProcess(environment.processName())
+                .map(ProcessSpec::site)
+                .orElse("");
+        candidates
+                .keySet()
+                .removeIf(name -> environment.getTopology().findProcess(name).isEmpty());
+        for (ProcessSpec witness : environment.getTopology().getProcesses(ProcessKind.WITNESS)) {
+            Candidate candidate = candidates.computeIfAbsent(witness.name(), _ -> new Candidate());
+            candidate.inOwnSite = witness.site().equals(ownSite);
+            candidate.unansweredProbeCount = Math.min(candidate.unansweredProbeCount, MAX_UNANSWERED_PROBES) + 1;
+            environment.network().send(witness.name(), probe);
+        }
+        selectRecorders();
+    }
+
+    void handleProbeReply(String witness, RecorderProbeReply reply) {
+        Candidate candidate = candidates.get(witness);
+        long sentAtNanos = reply.getProbe().getSentAtNanos();
+        if (candidate == null
+                || reply.getProbe().getGatewayIncarnation() != gatewayIncarnation
+                || (!candidate.roundTripsMs.isEmpty() && sentAtNanos - candidate.answeredProbeSentAtNanos <= 0)) {
+            return;
+        }
+        RecorderId id = RecorderId.newBuilder()
+                .setName(witness)
+                .setIncarnation(reply.getRecorderIncarnation())
+                .build();
+        boolean wasAvailable = isAvailable(id);
+        candidate.id = id;
+        candidate.unansweredProbeCount = 0;
+        candidate.answeredProbeSentAtNanos = sentAtNanos;
+        candidate.roundTripsMs.add(
+                TimeUnit.NANOSECONDS.toMillis(environment.loop().nanoTime() - sentAtNanos));
+        if (!wasAvailable) {
+            selectRecorders();
+        }
+    }
+
+    private void selectRecorders() {
+        selected = Stream.concat(findNearest(false).stream(), findNearest(true).stream())
+                .toList();
+    }
+
+    private Optional<RecorderId> findNearest(boolean inOwnSite) {
+        long maxRoundTripMs = Math.min(
+                MAX_ROUND_TRIP_MS, environment.getSetting(Setting.SEND_DEADLINE_MS) / ROUND_TRIPS_PER_SEND_DEADLINE);
+        return candidates.values().stream()
+                .filter(candidate -> candidate.inOwnSite == inOwnSite
+                        && candidate.isAnswering()
+                        && candidate.getRoundTripMs() <= maxRoundTripMs)
+                .min(Comparator.comparingLong(candidate ->
+                        candidate.getRoundTripMs() - (selected.contains(candidate.id) ? HYSTERESIS_MS : 0)))
+                .map(candidate -> candidate.id);
+    }
+}
