@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.server.node.replication.LogFetcher;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +100,8 @@ final class Follower implements NodeRole {
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
+                .setNodeSitesHash(AgreedFields.hashNodeSites(
+                        AgreedFields.getNodeSites(context.environment().getTopology(), context.shard())))
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount())
                 .build();
         for (String node : suspectsPrimary() ? context.getPeerNodes() : List.of(primary)) {

@@ -244,6 +244,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     LOG_SUMMARY,
                     CLAIM_SCAN_REPLY,
                     RECEIPT_PAGE,
+                    CONFIGURATION_REPORT,
                     COORDINATOR_REPLY -> context.messenger().receiveReply(peer, envelope);
             default -> {}
         }

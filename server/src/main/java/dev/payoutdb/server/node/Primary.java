@@ -24,6 +24,7 @@ import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
 import dev.payoutdb.server.node.commit.WitnessRetention;
+import dev.payoutdb.server.node.configuration.ConfigurationUpdater;
 import dev.payoutdb.server.node.failover.Switchover;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.outbox.Outbox;
@@ -66,6 +67,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final PayoutAppender appender;
     private final WriteHandler writes;
     private final WritePacer writePacer;
+    private final ConfigurationUpdater configuration;
     private final Outbox outbox;
     private final BatchMonitor batches;
     private final BodyRecovery bodyRecovery;
@@ -91,7 +93,8 @@ final class Primary implements NodeRole, WitnessRetention {
         appender = new PayoutAppender(state, commitLog);
         writes = new WriteHandler(context, scope, commitLog, appender);
         writePacer = new WritePacer(context, scope, this::handleWrites);
-        outbox = new Outbox(context, scope, commitLog);
+        configuration = new ConfigurationUpdater(context, scope, commitLog, leadership.shardRecord());
+        outbox = new Outbox(context, scope, commitLog, configuration::getProviderAtLogEnd);
         batches = new BatchMonitor(context, scope, commitLog);
         bodyRecovery = new BodyRecovery(
                 context,
@@ -115,7 +118,7 @@ final class Primary implements NodeRole, WitnessRetention {
         long gapEndPosition = quorum.getEpochStartPosition() - 1;
         prefetch.retainIfCovering(leadership.epochStart().getReplayPosition(), gapEndPosition);
         bodyRecovery.searchEarly(leadership.epochStart(), gapEndPosition, prefetch, this::findOldSiteWitness);
-        commitLog.awaitEpochStart(() -> {
+        commitLog.awaitEpochStart(() -> configuration.start(() -> {
             active = true;
             pauseOrder.start(pauseObserver);
             context.listen(scope, appender);
@@ -127,7 +130,7 @@ final class Primary implements NodeRole, WitnessRetention {
                     this::onResultAppended);
             batches.start(leadership.sealedAtMs(), reconciler::onGatewaysFenced);
             onActive.run();
-        });
+        }));
     }
 
     private void onResultAppended() {

@@ -68,7 +68,8 @@ final class EpochAdoption {
         for (ProcessSpec witness : getMissingWitnesses()) {
             sendQuery(
                     witness.name(),
-                    Envelope.newBuilder().setPromiseQuery(PromiseQuery.getDefaultInstance()),
+                    Envelope.newBuilder()
+                            .setPromiseQuery(PromiseQuery.newBuilder().setWitnessGroup(witness.witnessGroup())),
                     reply -> witnessReplies.put(witness.name(), removeForeignPromises(reply.getPromiseReply())));
         }
         CoordinatorRequest read = CoordinatorRequest.newBuilder()

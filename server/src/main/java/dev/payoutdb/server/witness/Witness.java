@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.Scope;
@@ -34,6 +35,7 @@ public final class Witness {
     private final ChunkReadQueue chunkReads;
     private final Recorder recorder;
     private final long incarnation;
+    private final String witnessGroup;
     private final Map<Integer, WitnessShard> shards = new TreeMap<>();
     private boolean serving;
 
@@ -46,6 +48,8 @@ public final class Witness {
         chunkReads = new ChunkReadQueue(environment.loop(), messenger);
         recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
         incarnation = environment.createRandomId();
+        witnessGroup =
+                environment.getTopology().getProcess(environment.processName()).witnessGroup();
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
             shards.put(shard, new WitnessShard(environment, store, shard, incarnation));
         }
@@ -102,10 +106,34 @@ public final class Witness {
         });
     }
 
+    /**
+     * Returns whether the sender's topology has this witness in the wrong group. An answer would let the sender count a
+     * quorum that does not intersect those of the shard's other nodes.
+     */
+    private boolean isForOtherGroup(Envelope envelope) {
+        String group = switch (envelope.getMessageCase()) {
+            case WITNESS_APPEND -> envelope.getWitnessAppend().getWitnessGroup();
+            case SEAL -> envelope.getSeal().getWitnessGroup();
+            case WITNESS_QUERY -> envelope.getWitnessQuery().getWitnessGroup();
+            case PROMISE_QUERY -> envelope.getPromiseQuery().getWitnessGroup();
+            default -> "";
+        };
+        return !group.isEmpty() && !group.equals(witnessGroup);
+    }
+
     private void receiveEnvelope(String peer, Envelope envelope) {
+        if (isForOtherGroup(envelope)) {
+            return;
+        }
         switch (envelope.getMessageCase()) {
             case PROMISE_QUERY ->
                 messenger.send(peer, Protos.createReply(envelope).setPromiseReply(getPromises()));
+            case CONFIGURATION_QUERY ->
+                messenger.send(
+                        peer,
+                        Protos.createReply(envelope)
+                                .setConfigurationReport(
+                                        AgreedFields.createReport(environment.getTopology(), envelope.getShard())));
             case PROMISE_REPLY, COORDINATOR_REPLY -> messenger.receiveReply(peer, envelope);
             case RECORDER_PROBE, GRANT_REQUEST, GRANT_QUERY -> messenger.send(peer, recorder.handleRequest(envelope));
             default -> {

@@ -182,6 +182,8 @@ public final class WitnessQuorum {
                 .setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
                 .setRound(round)
+                .setWitnessGroup(
+                        context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
                 .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
                 .setTrimPosition(retention.getTrimPosition(link));

@@ -147,7 +147,11 @@ public final class Candidacy {
 
     /** Seals the witnesses. Repeated, this is also the heartbeat that keeps other nodes from standing. */
     private void sendSeals() {
-        Seal seal = Seal.newBuilder().setGrant(grant).setProgress(progress).build();
+        Seal seal = Seal.newBuilder()
+                .setGrant(grant)
+                .setProgress(progress)
+                .setWitnessGroup(context.resolveWitnessGroup(inputs.oldWitnessGroup()))
+                .build();
         for (String witness : context.getWitnesses(inputs.oldWitnessGroup())) {
             scope.request(
                     witness,

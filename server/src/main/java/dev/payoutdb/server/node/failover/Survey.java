@@ -45,7 +45,9 @@ final class Survey {
         for (String witness : context.getWitnesses(shardRecord.getWitnessGroup())) {
             scope.request(
                     witness,
-                    context.createMessage().setWitnessQuery(WitnessQuery.getDefaultInstance()),
+                    context.createMessage()
+                            .setWitnessQuery(WitnessQuery.newBuilder()
+                                    .setWitnessGroup(context.resolveWitnessGroup(shardRecord.getWitnessGroup()))),
                     MAX_AGE_MS,
                     reply -> {
                         observations.merge(

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ public final class Outbox implements StateListener {
         final TreeSet<Long> unappliedSequences = new TreeSet<>();
         long highestSequence;
         long lastPullAtMs;
+        /** That of the newest pull, and of every held one. */
+        String provider = "";
 
         Puller(String gateway, long incarnation) {
             this.gateway = gateway;
@@ -59,6 +62,7 @@ public final class Outbox implements StateListener {
     private final CommitLog commitLog;
     private final ShardState state;
     private final SendQueue queue;
+    private final Supplier<String> providerInForce;
 
     /** By incarnation. Old ones stay, so that a delayed duplicate of a pull is never used again. */
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
@@ -66,7 +70,8 @@ public final class Outbox implements StateListener {
     private boolean draining;
     private boolean serveScheduled;
 
-    public Outbox(ShardContext context, Scope scope, CommitLog commitLog) {
+    public Outbox(ShardContext context, Scope scope, CommitLog commitLog, Supplier<String> providerInForce) {
+        this.providerInForce = providerInForce;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -99,6 +104,11 @@ public final class Outbox implements StateListener {
                 pullers.computeIfAbsent(pull.getGatewayIncarnation(), incarnation -> new Puller(gateway, incarnation));
         if (pull.getSequence() <= puller.highestSequence || !puller.gateway.equals(gateway)) {
             return;
+        }
+        if (!puller.provider.equals(request.getPull().getProvider())) {
+            // The gateway has abandoned its earlier pulls.
+            puller.held.clear();
+            puller.provider = request.getPull().getProvider();
         }
         puller.highestSequence = pull.getSequence();
         puller.lastPullAtMs = context.getMonotonicMs();
@@ -159,7 +169,8 @@ public final class Outbox implements StateListener {
         Puller preferred = null;
         int preferredRank = Integer.MAX_VALUE;
         for (Puller puller : pullers.values()) {
-            if (context.getMonotonicMs() - puller.lastPullAtMs <= PRECEDENCE_MS) {
+            if (puller.provider.equals(providerInForce.get())
+                    && context.getMonotonicMs() - puller.lastPullAtMs <= PRECEDENCE_MS) {
                 int rank = getRank(puller.gateway);
                 boolean supersedes = preferred != null && rank == preferredRank && preferred.held.isEmpty();
                 if (rank < preferredRank || supersedes) {
@@ -188,6 +199,7 @@ public final class Outbox implements StateListener {
         long position = commitLog.append(LogRecord.newBuilder()
                 .setBatch(OutboxBatch.newBuilder()
                         .setGateway(puller.gateway)
+                        .setProvider(puller.provider)
                         .setPull(pull)
                         .addAllRecorders(request.getPull().getRecordersList())
                         .setSendDeadlineMs(request.getPull().getSendDeadlineMs())

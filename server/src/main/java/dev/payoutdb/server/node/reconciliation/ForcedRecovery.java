@@ -63,7 +63,12 @@ final class ForcedRecovery {
 
     private void runNextStep() {
         List<Ledger> ledgers = getForcedLedgers();
-        if (running || ledgers.isEmpty() || !context.getState().getLedgers().areAllReconciled()) {
+        if (running
+                || ledgers.isEmpty()
+                || !context.getState()
+                        .getConfiguration()
+                        .isSurveyedAfter(ledgers.getLast().getEpoch())
+                || !context.getState().getLedgers().areAllReconciled()) {
             return;
         }
         List<Ledger> unread = ledgers.stream()
@@ -78,15 +83,24 @@ final class ForcedRecovery {
                     .setScan(ReceiptScan.newBuilder().setIncludeClaimedKeys(true))
                     .setIncludeBodies(true)
                     .build();
-            reader.readProvider(read, this::applyReceipts, isComplete -> {
+            List<String> banks = listBanks(ledgers);
+            reader.readProviders(banks, read, this::applyReceipts, isComplete -> {
                 previewed |= isComplete;
-                finishStep(isComplete ? unread : List.of(), Step.RECEIPTS_READ);
+                finishStep(
+                        isComplete && banks.containsAll(listBanks(ledgers)) ? unread : List.of(), Step.RECEIPTS_READ);
             });
         } else if (!unclaimed.isEmpty()) {
             running = true;
             new ClaimRebuild(context, scope, commitLog, appender, () -> finishStep(unclaimed, Step.CLAIMS_REBUILT))
                     .start();
         }
+    }
+
+    /** The unknown range may have changed the provider, so the one in force is not enough. */
+    private List<String> listBanks(List<Ledger> ledgers) {
+        return context.getState()
+                .getConfiguration()
+                .listBanksSince(ledgers.getFirst().getEndPosition());
     }
 
     private void finishStep(List<Ledger> ledgers, Step step) {

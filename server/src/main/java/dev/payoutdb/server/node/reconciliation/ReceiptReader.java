@@ -101,9 +101,29 @@ final class ReceiptReader {
         new Transfer(() -> gateway, STORE_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
     }
 
-    /** Reads from the provider through any gateway. {@code onFinished} learns whether every page was read. */
+    /** Reads from the provider in force. {@code onFinished} learns whether every page was read. */
     void readProvider(ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
+        readProvider(context.getState().getConfiguration().getProvider(), read, onPage, onFinished);
+    }
+
+    /** Reads from the bank of {@code provider}, through any gateway that has it. No other bank answers in its place. */
+    void readProvider(String provider, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        ReceiptRead addressedRead = read.toBuilder()
+                .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
+                .build();
+        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onFinished).requestPage(addressedRead, 1);
+    }
+
+    /** Reads from each of {@code providers} in turn, and stops at the first that does not answer. */
+    void readProviders(
+            List<String> providers, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        readProvider(providers.getFirst(), read, onPage, isComplete -> {
+            if (isComplete && providers.size() > 1) {
+                readProviders(providers.subList(1, providers.size()), read, onPage, onFinished);
+            } else {
+                onFinished.accept(isComplete);
+            }
+        });
     }
 
     /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */

@@ -7,9 +7,9 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.topology.ProcessKind;
-import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
@@ -136,11 +136,15 @@ public final class FollowerTracker {
 
     private long computeReplicatedPosition() {
         Map<String, Long> positionBySite = new TreeMap<>();
-        for (ProcessSpec node : context.getTopology().getNodes(context.shard())) {
-            if (!lostSites.contains(node.site())) {
-                positionBySite.merge(node.site(), getDurablePosition(node.name()), Math::max);
+        Configuration configuration = context.getState().getConfiguration();
+        configuration.getNodeSites().forEach((node, site) -> {
+            // A follower that disputes the sites may not be where the values in force have it.
+            boolean agrees = node.equals(context.getName())
+                    || getReport(node).getNodeSitesHash() == configuration.getNodeSitesHash();
+            if (!lostSites.contains(site)) {
+                positionBySite.merge(site, agrees ? getDurablePosition(node) : 0, Math::max);
             }
-        }
+        });
         long position = positionBySite.values().stream()
                 .mapToLong(Long::longValue)
                 .min()

@@ -50,12 +50,13 @@ public record ShardContext(
         return Protos.createPoint(getLog().getEpochAt(position), position);
     }
 
+    /** Returns this node's topology, with the shard's values in force in place of those of its file. */
     public Topology getTopology() {
-        return environment.getTopology();
+        return getState().getConfiguration().overrideTopology(environment.getTopology(), shard);
     }
 
     public long getSetting(Setting setting) {
-        return environment.getSetting(setting);
+        return getTopology().getSetting(setting);
     }
 
     /** Returns whether new chunks go to every witness with their bodies. Older chunks may be of either kind. */
@@ -98,8 +99,13 @@ public record ShardContext(
 
     /** Returns the witnesses of {@code witnessGroup}, or of the shard's initial group if it is empty. */
     public List<String> getWitnesses(String witnessGroup) {
-        String group = witnessGroup.isEmpty() ? getTopology().getInitialWitnessGroup(shard) : witnessGroup;
-        return getTopology().getWitnesses(group).stream().map(ProcessSpec::name).toList();
+        return getTopology().getWitnesses(resolveWitnessGroup(witnessGroup)).stream()
+                .map(ProcessSpec::name)
+                .toList();
+    }
+
+    public String resolveWitnessGroup(String witnessGroup) {
+        return witnessGroup.isEmpty() ? getTopology().getInitialWitnessGroup(shard) : witnessGroup;
     }
 
     /** Returns the nodes that may succeed {@code primary}, in order: the other region's, and then its own. */
