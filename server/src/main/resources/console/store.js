@@ -41,7 +41,7 @@ function appendSample(history, sample) {
   while (history[0].timeMs < Date.now() - HISTORY_MS) history.shift();
 }
 
-async function loadShards() {
+async function loadHealth() {
   store.health = await getJson('/v1/health');
   store.healthAtMs = Date.now();
   store.shards = store.health.shards;
@@ -68,7 +68,7 @@ export function startPolling(onChange) {
   store.healthAtMs = Date.now();
   // A router that hangs completes no poll.
   setInterval(() => isOutOfDate() && onChange(), POLL_INTERVAL_MS / 2);
-  for (const load of [loadShards, loadStatistics, loadLedgers]) {
+  for (const load of [loadHealth, loadStatistics, loadLedgers]) {
     const poll = async () => {
       try {
         await load();

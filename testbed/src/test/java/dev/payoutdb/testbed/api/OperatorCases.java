@@ -29,6 +29,12 @@ abstract class OperatorCases {
     }
 
     @Test
+    void assessesTheClusterForAuditorsOnly() {
+        assertThat(api.auditor.getJson("/v1/health").get("shards")).hasSize(ApiFixture.SHARD_COUNT);
+        api.client.get("/v1/health").expectProblem(403, "forbidden");
+    }
+
+    @Test
     void endsAListAlthoughWritesOutpaceIt() {
         api.submit(ApiFixture.createPayroll("list-earlier", 40));
         List<JsonNode> payouts = api.auditor.listAll("/v1/payouts?shard=0&limit=10000");

@@ -45,16 +45,26 @@ class ShardViewTest {
         assertThat(view.findFailoverTarget().orElseThrow().process().name()).isEqualTo("ahead");
     }
 
+    @Test
+    void doesNotFailOverToAnEmptyStandby() {
+        ShardView view = createView(
+                createReport("primary", Role.PRIMARY, 1, 900, true),
+                createReport("standby", Role.STANDBY, 1, 0, true),
+                createReport("replica", Role.REPLICA, 1, 800, true));
+
+        assertThat(view.findFailoverTarget().orElseThrow().process().name()).isEqualTo("replica");
+    }
+
     private static ShardView createView(NodeReport... reports) {
         return new ShardView(0, List.of(reports), Optional.empty());
     }
 
     private static NodeReport createReport(String name, Role role, long epoch, long position, boolean reachable) {
-        NodeStatus status = NodeStatus.newBuilder()
-                .setRole(role)
-                .setEpoch(epoch)
-                .setApplied(Protos.createPoint(epoch, position))
-                .build();
-        return new NodeReport(new ProcessSpec(name, ProcessKind.NODE, "east", 0, ""), status, reachable, 0, 1);
+        NodeStatus.Builder status =
+                NodeStatus.newBuilder().setRole(role).setEpoch(epoch).setApplied(Protos.createPoint(epoch, position));
+        if (position > 0) {
+            status.setStalenessMs(100);
+        }
+        return new NodeReport(new ProcessSpec(name, ProcessKind.NODE, "east", 0, ""), status.build(), reachable, 0, 1);
     }
 }
