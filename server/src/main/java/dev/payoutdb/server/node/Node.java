@@ -21,6 +21,7 @@ import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
 import dev.payoutdb.server.node.reconciliation.SourcePrefetch;
 import dev.payoutdb.server.node.replication.LogServer;
+import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
 import dev.payoutdb.server.node.shard.HistoryGuard;
@@ -101,6 +102,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     public void start() {
+        new NodeLogRepair(context, nodeScope, logServer).start(this::startAsFollower);
+    }
+
+    private void startAsFollower() {
         context.environment().network().setReceiver(this::receiveEnvelope);
         context.listen(nodeScope, logServer);
         context.listen(nodeScope, snapshotServer);

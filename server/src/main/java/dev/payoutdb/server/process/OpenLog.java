@@ -1,6 +1,7 @@
 package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.storage.disk.FileDisk;
 import dev.payoutdb.storage.log.JournalLogStore;
@@ -12,7 +13,16 @@ record OpenLog(FileDisk disk, LogStore store) implements AutoCloseable {
         FileDisk disk = new FileDisk(directory.getLogPath());
         try {
             long segmentBytes = environment.getSetting(Setting.LOG_SEGMENT_BYTES);
-            return new OpenLog(disk, JournalLogStore.open(disk, environment.loop(), segmentBytes));
+            boolean isWitness = environment
+                            .getTopology()
+                            .getProcess(environment.processName())
+                            .kind()
+                    == ProcessKind.WITNESS;
+            return new OpenLog(
+                    disk,
+                    isWitness
+                            ? JournalLogStore.openSparse(disk, environment.loop(), segmentBytes)
+                            : JournalLogStore.open(disk, environment.loop(), segmentBytes));
         } catch (RuntimeException e) {
             disk.close();
             throw e;

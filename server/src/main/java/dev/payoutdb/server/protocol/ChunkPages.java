@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.storage.log.ShardLog;
+import java.util.List;
 
 /** Answers a {@link ChunkRead} from a log. Witnesses and nodes both serve it. */
 public final class ChunkPages {
@@ -23,7 +24,8 @@ public final class ChunkPages {
     public static ChunkPage readPage(ShardLog log, ChunkRead read, int pageBytes) {
         boolean readsBodies = read.getContent() == ChunkRead.Content.BODIES;
         long basePosition = log.getBase().getPosition();
-        if (!readsBodies && read.getAfterPosition() < basePosition) {
+        boolean skipsUnavailable = readsBodies || read.getSkipUnavailable();
+        if (!skipsUnavailable && read.getAfterPosition() < basePosition) {
             return createRefusal(read);
         }
         long endPosition = Math.min(read.getEndPosition(), log.getEnd().getPosition());
@@ -33,7 +35,14 @@ public final class ChunkPages {
             position++;
         }
         if (position < endPosition) {
-            for (LogChunk chunk : log.read(position, endPosition, pageBytes)) {
+            List<LogChunk> chunks = log.read(position, endPosition, pageBytes);
+            if (chunks.isEmpty()) {
+                if (!skipsUnavailable) {
+                    return createRefusal(read);
+                }
+                position = log.findDamage(position).orElseThrow().endPosition();
+            }
+            for (LogChunk chunk : chunks) {
                 position = Protos.getLastPosition(chunk);
                 if (!readsBodies) {
                     page.addChunks(read.getContent() == ChunkRead.Content.RECORDS ? chunk : Protos.stripBodies(chunk));

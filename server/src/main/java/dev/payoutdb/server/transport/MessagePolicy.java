@@ -2,6 +2,7 @@ package dev.payoutdb.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -71,8 +72,7 @@ public final class MessagePolicy {
             case WITNESS_QUERY -> new Rule(Lane.CONTROL, witnessReaders, List.of(Party.WITNESS));
             case WITNESS_STATUS -> new Rule(Lane.CONTROL, List.of(Party.WITNESS), witnessReaders);
             case PROMISE_QUERY, PROMISE_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.WITNESS);
-            case CHUNK_READ -> new Rule(Lane.BULK, shardNode, logHolders);
-            case CHUNK_PAGE -> new Rule(Lane.BULK, logHolders, shardNode);
+            case CHUNK_READ, CHUNK_PAGE -> new Rule(Lane.BULK, logHolders, logHolders);
 
             case FETCH, FETCH_REPLY, SNAPSHOT_READ, SNAPSHOT_PAGE -> new Rule(Lane.REPLICATION, shardNode, shardNode);
             case FRESHNESS_PROBE,
@@ -116,6 +116,10 @@ public final class MessagePolicy {
                 && shard < topology.getShardCount()
                 && includes(rule.senders(), sender, shard)
                 && includes(rule.receivers(), receiver, shard)
+                // A node serves BODIES from its whole state. A witness repairs its log, and needs only the recent
+                // chunks.
+                && (envelope.getChunkRead().getContent() != ChunkRead.Content.BODIES
+                        || Party.SHARD_NODE.includes(sender, shard))
                 && (!envelope.hasCoordinatorRequest() || mayRequest(sender, shard, envelope.getCoordinatorRequest()));
     }
 

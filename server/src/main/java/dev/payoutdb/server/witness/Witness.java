@@ -13,10 +13,12 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
+import dev.payoutdb.server.protocol.LogRepair;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,10 +31,13 @@ import java.util.TreeSet;
  * it lacks proves nothing until a primary has readmitted this incarnation.
  */
 public final class Witness {
+    private static final long MAINTENANCE_INTERVAL_MS = 250;
+
     private final Environment environment;
     private final LogStore store;
     private final Messenger messenger;
     private final ChunkReadQueue chunkReads;
+    private final WitnessCapacity capacity;
     private final Recorder recorder;
     private final long incarnation;
     private final String witnessGroup;
@@ -47,11 +52,12 @@ public final class Witness {
                 this::receiveEnvelope);
         chunkReads = new ChunkReadQueue(environment.loop(), messenger);
         recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
+        capacity = new WitnessCapacity(environment, store);
         incarnation = environment.createRandomId();
         witnessGroup =
                 environment.getTopology().getProcess(environment.processName()).witnessGroup();
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
-            shards.put(shard, new WitnessShard(environment, store, shard, incarnation));
+            shards.put(shard, new WitnessShard(environment, store, capacity, shard, incarnation));
         }
     }
 
@@ -71,9 +77,7 @@ public final class Witness {
 
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
-        Gauge.builder(
-                        "payoutdb.witness.used.capacity.ratio",
-                        () -> WitnessStorage.computeUsedCapacity(store, environment))
+        Gauge.builder("payoutdb.witness.used.capacity.ratio", capacity::computeUsedShare)
                 .register(environment.metrics());
         Set<Integer> unusedShards = new TreeSet<>(
                 Maps.filterValues(shards, WitnessShard::isFormattedAndUnused).keySet());
@@ -103,6 +107,20 @@ public final class Witness {
         store.sync(() -> {
             shards.values().forEach(WitnessShard::beginServing);
             serving = true;
+            startMaintenance();
+        });
+    }
+
+    private void startMaintenance() {
+        Scope scope = new Scope(environment.loop(), messenger);
+        List<WitnessRepair> repairs = shards.entrySet().stream()
+                .map(entry -> new WitnessRepair(
+                        environment, new LogRepair.Target(scope, entry.getKey(), entry.getValue()::getActiveLog)))
+                .toList();
+        scope.repeat(MAINTENANCE_INTERVAL_MS, () -> {
+            capacity.measureDisk();
+            repairs.forEach(WitnessRepair::repairIfDamaged);
+            store.completeRepair();
         });
     }
 
@@ -175,6 +193,7 @@ public final class Witness {
             case WITNESS_QUERY ->
                 messenger.send(peer, Protos.createReply(envelope).setWitnessStatus(shard.getStatus()));
             case CHUNK_READ -> chunkReads.add(peer, envelope, shard::readPage);
+            case CHUNK_PAGE -> messenger.receiveReply(peer, envelope);
             default -> {}
         }
     }

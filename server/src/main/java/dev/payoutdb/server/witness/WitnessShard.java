@@ -29,6 +29,7 @@ final class WitnessShard {
 
     private final Environment environment;
     private final LogStore store;
+    private final WitnessCapacity capacity;
     private final int shard;
     private final WitnessStorage storage;
     private final long incarnation;
@@ -45,9 +46,10 @@ final class WitnessShard {
     private long sealProgress;
     private long completedHeartbeat;
 
-    WitnessShard(Environment environment, LogStore store, int shard, long incarnation) {
+    WitnessShard(Environment environment, LogStore store, WitnessCapacity capacity, int shard, long incarnation) {
         this.environment = environment;
         this.store = store;
+        this.capacity = capacity;
         this.shard = shard;
         this.incarnation = incarnation;
         storage = new WitnessStorage(store, shard);
@@ -108,13 +110,23 @@ final class WitnessShard {
         lastHeartbeatAtMs = environment.loop().monotonicMillis();
     }
 
+    ShardLog getActiveLog() {
+        return storage.getActiveLog();
+    }
+
+    /** A witness counts as empty while a chunk is damaged, because a candidate could not copy its whole log. */
+    private boolean isReadmitted() {
+        return readmitted && !getActiveLog().hasDamage();
+    }
+
     WitnessStatus getStatus() {
         return WitnessStatus.newBuilder()
                 .setIncarnation(incarnation)
                 .setPromise(getPromise())
-                .setReadmitted(readmitted)
-                .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce())
-                .setLog(storage.getActiveLog().getSummary())
+                .setReadmitted(isReadmitted())
+                .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
+                        || getActiveLog().hasDamage())
+                .setLog(storage.getReadableSummary())
                 .setSilenceMs(environment.loop().monotonicMillis() - lastHeartbeatAtMs)
                 .setHeartbeatSeen(heartbeatSeen)
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
@@ -170,7 +182,7 @@ final class WitnessShard {
                 .setEpoch(append.getGrant().getEpoch())
                 .setIncarnation(incarnation)
                 .setRound(append.getRound())
-                .setUsedCapacityPercent((int) (100 * WitnessStorage.computeUsedCapacity(store, environment)));
+                .setUsedCapacityPercent((int) (100 * capacity.computeUsedShare()));
         if (acceptGrant(append.getGrant())) {
             adoptHistory(history);
             reply.setResult(appendChunks(append, reply));
@@ -187,7 +199,7 @@ final class WitnessShard {
         store.sync(() -> {
             readmitted |=
                     readmits && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
-            output.accept(reply.setReadmitted(readmitted).build());
+            output.accept(reply.setReadmitted(isReadmitted()).build());
         });
     }
 
@@ -255,7 +267,7 @@ final class WitnessShard {
         } else if (position > log.getBase().getPosition()
                 && !chunk.getBodiesMissing()
                 && log.areBodiesMissing(position)) {
-            log.restoreBodies(chunk);
+            log.replaceChunk(chunk);
         }
     }
 

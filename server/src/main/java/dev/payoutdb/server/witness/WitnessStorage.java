@@ -4,9 +4,8 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.WitnessMetadata;
-import dev.payoutdb.core.runtime.Environment;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.storage.log.LogStore;
@@ -31,18 +30,15 @@ public final class WitnessStorage {
         this.shard = shard;
         metadata = Protos.parse(WitnessMetadata.parser(), getLog(0).getMetadata());
         activeLog = getLog(metadata.getActiveLogIndex());
+        if (metadata.getAdmittedOnce() && (getLog(0).mayHaveLostChanges() || activeLog.mayHaveLostChanges())) {
+            // It may lack records that it has acknowledged, so it counts as empty until it is readmitted.
+            saveMetadata(metadata.toBuilder().setAdmittedOnce(false));
+        }
     }
 
     /** Returns the shard to which the log with {@code logId} in a witness's store belongs. */
     public static int getShard(int logId) {
         return logId % LOG_ID_STRIDE;
-    }
-
-    /** Returns the used share of the witness's disk capacity or of its heap capacity, whichever is larger. */
-    static double computeUsedCapacity(LogStore store, Environment environment) {
-        return Math.max(
-                (double) store.getSizeBytes() / environment.getSetting(Setting.WITNESS_CAPACITY_BYTES),
-                (double) store.getChunkCount() / environment.getSetting(Setting.WITNESS_CAPACITY_CHUNKS));
     }
 
     WitnessMetadata getMetadata() {
@@ -56,6 +52,21 @@ public final class WitnessStorage {
 
     ShardLog getActiveLog() {
         return activeLog;
+    }
+
+    /** Returns the summary of the active log up to its first damaged chunk, which is what a candidate can copy. */
+    LogSummary getReadableSummary() {
+        LogSummary summary = activeLog.getSummary();
+        return activeLog
+                .findDamage(0)
+                .map(damage -> summary.toBuilder()
+                        .setEndPosition(damage.afterPosition())
+                        .clearEpochStarts()
+                        .addAllEpochStarts(summary.getEpochStartsList().stream()
+                                .filter(start -> start.getPosition() <= damage.afterPosition())
+                                .toList())
+                        .build())
+                .orElse(summary);
     }
 
     /** Detaches the active log, and continues with an empty one at {@code base}. */

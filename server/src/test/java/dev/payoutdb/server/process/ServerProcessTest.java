@@ -70,7 +70,7 @@ class ServerProcessTest {
     }
 
     @Test
-    void startsEmptyAfterSettingACorruptLogAside() throws Exception {
+    void startsWithADamagedJournalAndNamesTheFile() throws Exception {
         Formatter.format(directory.resolve("topology.json"), NAME, directory.resolve("data"));
         try (Stream<Path> files = Files.list(directory.resolve("data/store/log"))) {
             for (Path file : files.toList()) {
@@ -80,8 +80,8 @@ class ServerProcessTest {
             }
         }
         startProcess();
-        assertThat(waitForMetrics()).contains("payoutdb_corrupt_stores 1.0");
-        assertThat(directory.resolve("data/corrupt-1/log")).isNotEmptyDirectory();
+        assertThat(waitForMetrics()).contains("payoutdb_corrupt_stores 0.0");
+        assertThat(directory.resolve("output.log")).content().contains("file=journal-000000000001.log is damaged");
     }
 
     @Test

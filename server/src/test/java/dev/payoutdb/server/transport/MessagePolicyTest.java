@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
@@ -28,7 +29,7 @@ class MessagePolicyTest {
             receipt_read   | gateway      | node-1-0 node-1-1
             seal           | witness-east | node-1-0 node-1-1
             witness_append | witness-east | node-1-0 node-1-1
-            chunk_read     | witness-east | node-1-0 node-1-1
+            chunk_read     | witness-east | node-1-0 node-1-1 witness-east witness-west witness-central
             fetch          | node-1-0     | node-1-0 node-1-1
             snapshot_read  | node-1-0     | node-1-0 node-1-1
             claim_scan     | node-1-0     | node-0-0 node-0-1 node-1-0 node-1-1
@@ -40,6 +41,15 @@ class MessagePolicyTest {
             """)
     void admitsOnlyTheListedSenders(String field, String receiver, String expectedSenders) {
         assertThat(listSenders(createEnvelope(field, 1), receiver)).isEqualTo(expectedSenders);
+    }
+
+    @Test
+    void admitsReadsOfBodiesOnlyFromTheShardsNodes() {
+        Envelope read = Envelope.newBuilder()
+                .setShard(1)
+                .setChunkRead(ChunkRead.newBuilder().setContent(ChunkRead.Content.BODIES))
+                .build();
+        assertThat(listSenders(read, "node-1-0")).isEqualTo("node-1-0 node-1-1");
     }
 
     @Test

@@ -23,7 +23,6 @@ import dev.payoutdb.simulation.runtime.StorageFaults;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.Violation;
 import dev.payoutdb.simulation.runtime.World;
-import dev.payoutdb.storage.log.CorruptLogException;
 import dev.payoutdb.storage.log.JournalLogStore;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -55,6 +54,7 @@ public final class Machine {
     private @Nullable Router router;
     private @Nullable Node node;
     private @Nullable Witness witness;
+    private @Nullable JournalVerification journalVerification;
     private Consumer<Runnable> stopAction = Runnable::run;
 
     /** A copy of everything that a machine has made durable. */
@@ -207,11 +207,30 @@ public final class Machine {
         restoreDisk(new Machine(cluster, world, spec, maxBlockingNanos).copyDisk());
     }
 
-    /** Kills the process, and flips one bit of its journal. If the journal detects that, the disk is replaced. */
+    /** Kills the process, and damages one file of its journal. */
     public void corruptDisk() {
         world.trace().recordEvent("fault.corruption", spec.name());
         loseData();
-        disk.corruptRandomFile();
+        damageJournal(SimulatedDisk::corruptRandomFile);
+    }
+
+    /** Applies {@code damage} to the journal's files. A running process finds it when it reads or verifies them. */
+    public void damageJournal(Consumer<SimulatedDisk> damage) {
+        diskGeneration++;
+        damage.accept(disk);
+    }
+
+    /** Starts a verification pass over the journal of a running node or witness, after the present pass. */
+    public void verifyJournal() {
+        JournalVerification verification = journalVerification;
+        if (isRunning() && verification != null) {
+            verification.requestPass();
+        }
+    }
+
+    /** Returns whether the process has no journal, or one that is verified and without damage. */
+    public boolean isJournalIntact() {
+        return journalVerification == null || journalVerification.isIntact();
     }
 
     private void replaceDisk(DiskImage image) {
@@ -275,11 +294,17 @@ public final class Machine {
     }
 
     private LogStore openJournal() {
-        return JournalLogStore.open(disk, loop, cluster.getTopology().getSetting(Setting.LOG_SEGMENT_BYTES));
+        long segmentBytes = cluster.getTopology().getSetting(Setting.LOG_SEGMENT_BYTES);
+        return spec.kind() == ProcessKind.WITNESS
+                ? JournalLogStore.openSparse(disk, loop, segmentBytes)
+                : JournalLogStore.open(disk, loop, segmentBytes);
     }
 
     private LogStore openObservedJournal() {
-        return cluster.getMonitor().observeLogStore(openJournal(), getDiskId());
+        LogStore journal = openJournal();
+        journalVerification = new JournalVerification(journal, loop, world.trace());
+        verifyJournal();
+        return cluster.getMonitor().observeLogStore(journal, getDiskId());
     }
 
     private void handleFailure(Throwable failure) {
@@ -291,10 +316,6 @@ public final class Machine {
         } else if (storageFaults.consumeTriggered()) {
             world.trace().countPath("fault.storage-error");
             terminate();
-        } else if (disk.isCorrupted() && failure instanceof CorruptLogException) {
-            world.trace().countPath("fault.corruption-detected");
-
-            destroy();
         } else {
             throw new Violation("process-exception", spec.name() + " threw " + failure, failure);
         }

@@ -74,7 +74,9 @@ public final class DataLossBudget {
 
     private void observePacket(Packet packet) {
         Recovery recovery = recoveries.get(packet.source());
-        if (recovery != null && hasCaughtUp(recovery, packet)) {
+        if (recovery != null
+                && cluster.getMachine(packet.source()).isJournalIntact()
+                && hasCaughtUp(recovery, packet)) {
             recoveries.remove(packet.source());
         }
     }

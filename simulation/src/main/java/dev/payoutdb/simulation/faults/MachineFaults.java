@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.SeededRandom;
+import dev.payoutdb.simulation.runtime.SimulatedDisk;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.StorageFaults;
 import java.util.HashMap;
@@ -36,7 +37,8 @@ final class MachineFaults {
         FAILED_SYNC,
         EMPTY_DISK,
         OLD_DISK,
-        CORRUPTION
+        CORRUPTION,
+        CORRUPTION_WHILE_RUNNING
     }
 
     MachineFaults(SimulatedCluster cluster, FaultClock clock, SeededRandom random, DataLossBudget budget) {
@@ -78,6 +80,13 @@ final class MachineFaults {
             case EMPTY_DISK -> loseData(machine, machine::destroy);
             case OLD_DISK -> loseData(machine, () -> machine.restoreDisk(requireNonNull(oldDisks.get(name))));
             case CORRUPTION -> loseData(machine, machine::corruptDisk);
+            case CORRUPTION_WHILE_RUNNING -> {
+                if (budget.tryAcquire(side)) {
+                    cluster.getWorld().trace().recordEvent("fault.corruption-while-running", name);
+                    machine.damageJournal(SimulatedDisk::corruptRandomFile);
+                    machine.verifyJournal();
+                }
+            }
         }
     }
 

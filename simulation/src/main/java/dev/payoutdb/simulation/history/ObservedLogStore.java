@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Passes every call to a production log store, and reports appends, commit marks and fsyncs to the monitor. */
 final class ObservedLogStore implements LogStore {
@@ -52,8 +54,33 @@ final class ObservedLogStore implements LogStore {
     }
 
     @Override
-    public long getChunkCount() {
-        return delegate.getChunkCount();
+    public long getUsableBytes() {
+        return delegate.getUsableBytes();
+    }
+
+    @Override
+    public long getIndexEntryCount() {
+        return delegate.getIndexEntryCount();
+    }
+
+    @Override
+    public void verifyNext(int maxBytes, Consumer<VerificationStep> onDone) {
+        delegate.verifyNext(maxBytes, onDone);
+    }
+
+    @Override
+    public List<String> getDamagedFiles() {
+        return delegate.getDamagedFiles();
+    }
+
+    @Override
+    public long getDamageCount() {
+        return delegate.getDamageCount();
+    }
+
+    @Override
+    public void completeRepair() {
+        delegate.completeRepair();
     }
 
     @Override
@@ -94,10 +121,34 @@ final class ObservedLogStore implements LogStore {
         }
 
         @Override
-        public void restoreBodies(LogChunk chunk) {
-            LogPoint first = Protos.createPoint(chunk.getEpoch(), chunk.getFirstPosition());
-            trackBodies(chunk, monitor.getHistory(shard).getChunk(first));
-            log.restoreBodies(chunk);
+        public void replaceChunk(LogChunk chunk) {
+            long position = chunk.getFirstPosition();
+            if (log.isDamagedAt(position)) {
+                monitor.countPath(isNode ? "node.chunk-repaired" : "witness.chunk-repaired");
+            }
+            LogPoint previous = Protos.createPoint(log.getEpochAt(position - 1), position - 1);
+            trackBodies(chunk, monitor.getHistory(shard).recordAppend(disk.processName(), previous, chunk));
+            log.replaceChunk(chunk);
+        }
+
+        @Override
+        public boolean hasDamage() {
+            return log.hasDamage();
+        }
+
+        @Override
+        public boolean isDamagedAt(long position) {
+            return log.isDamagedAt(position);
+        }
+
+        @Override
+        public Optional<DamagedRange> findDamage(long afterPosition) {
+            return log.findDamage(afterPosition);
+        }
+
+        @Override
+        public boolean mayHaveLostChanges() {
+            return log.mayHaveLostChanges();
         }
 
         @Override

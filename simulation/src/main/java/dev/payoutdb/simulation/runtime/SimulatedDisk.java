@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.runtime;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.runtime.Disk;
 import dev.payoutdb.core.runtime.DiskFile;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * A directory with a page cache. A crash of the process keeps its unsynced changes, still unsynced. A power cut loses or
@@ -27,8 +29,6 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, SimulatedFile> visibleFiles = new TreeMap<>();
     private final NavigableMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedDirectoryChanges = new ArrayList<>();
-
-    private boolean corrupted;
 
     public SimulatedDisk(SeededRandom random, StorageFaults faults) {
         this.random = random;
@@ -84,22 +84,41 @@ public final class SimulatedDisk implements Disk {
         unsyncedDirectoryChanges.clear();
         visibleFiles.clear();
         visibleFiles.putAll(durableFiles);
-        visibleFiles.values().forEach(file -> file.loseUnsyncedChanges(random));
+        visibleFiles.values().forEach(file -> file.cutPower(random));
     }
 
-    /** Flips one bit of a random file, if any file has contents. */
+    /** Flips a bit, zeroes a sector or cuts off the end of a random file, if any file has contents. */
     public void corruptRandomFile() {
         List<SimulatedFile> files = visibleFiles.values().stream()
-                .filter(file -> file.getSize() > 0)
+                .filter(file -> file.getUsedSize() > 0)
                 .toList();
         if (!files.isEmpty()) {
-            random.drawElement(files).flipBit(random);
-            corrupted = true;
+            SimulatedFile file = random.drawElement(files);
+            int offset = random.nextInt(file.getUsedSize());
+            switch (random.nextInt(4)) {
+                case 0 -> file.zeroSector(offset);
+                case 1 -> file.loseTail(offset);
+                default -> file.flipBit(offset, random.nextInt(Byte.SIZE));
+            }
         }
     }
 
-    public boolean isCorrupted() {
-        return corrupted;
+    /** Flips one bit in the first stored copy of {@code bytes}. */
+    public void flipBitIn(ByteString bytes) {
+        damageAt(bytes, (file, offset) -> file.flipBit(offset, 0));
+    }
+
+    /** Truncates the file with the first stored copy of {@code bytes} just after that copy. */
+    public void truncateAfter(ByteString bytes) {
+        damageAt(bytes, (file, offset) -> file.loseTail(offset + bytes.size()));
+    }
+
+    private void damageAt(ByteString bytes, ObjIntConsumer<SimulatedFile> damage) {
+        SimulatedFile file = visibleFiles.values().stream()
+                .filter(candidate -> candidate.findBytes(bytes.toByteArray()) >= 0)
+                .findFirst()
+                .orElseThrow();
+        damage.accept(file, file.findBytes(bytes.toByteArray()));
     }
 
     /** Returns what a snapshot of the volume would hold now. */
@@ -107,7 +126,7 @@ public final class SimulatedDisk implements Disk {
         SimulatedDisk copy = new SimulatedDisk(random, faults);
         durableFiles.forEach((name, file) -> copy.durableFiles.put(name, file.copyDurable()));
         copy.visibleFiles.putAll(copy.durableFiles);
-        copy.corrupted = corrupted;
+
         return copy;
     }
 
@@ -169,7 +188,7 @@ public final class SimulatedDisk implements Disk {
             checkOpen();
             faults.checkPower();
             if (faults.consumeSyncFailure()) {
-                file.loseUnsyncedChanges(random);
+                file.failSync(random);
                 throw faults.createError("fsync failed for file=" + name);
             }
             file.sync();

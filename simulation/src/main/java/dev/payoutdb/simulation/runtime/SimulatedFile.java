@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.runtime;
 
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,8 +40,16 @@ final class SimulatedFile {
         unsyncedChanges.clear();
     }
 
-    /** Keeps none, a torn prefix, or an arbitrary subset of the sectors of the unsynced changes. */
-    void loseUnsyncedChanges(SeededRandom random) {
+    void cutPower(SeededRandom random) {
+        failSync(random);
+        visible = durable.copy();
+    }
+
+    /**
+     * Stores none, a torn prefix, or an arbitrary subset of the sectors of the unsynced changes. As in Linux, reads still
+     * see the others, and no later fsync stores them.
+     */
+    void failSync(SeededRandom random) {
         if (unsyncedChanges.isEmpty()) {
             return;
         }
@@ -50,15 +59,39 @@ final class SimulatedFile {
             default -> {}
         }
         unsyncedChanges.clear();
-        visible = durable.copy();
     }
 
-    void flipBit(SeededRandom random) {
-        int offset = random.nextInt(visible.size);
-        byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
-        visible.bytes[offset] ^= mask;
-        if (offset < durable.size) {
-            durable.bytes[offset] ^= mask;
+    /** Returns the size without the zeros at the end. */
+    int getUsedSize() {
+        int size = visible.size;
+        while (size > 0 && visible.bytes[size - 1] == 0) {
+            size--;
+        }
+        return size;
+    }
+
+    /** Returns the offset of {@code bytes}, or -1. */
+    int findBytes(byte[] bytes) {
+        return Bytes.indexOf(visible.bytes, bytes);
+    }
+
+    void flipBit(int offset, int bitIndex) {
+        damageContent(new Change(offset, new byte[] {(byte) (visible.bytes[offset] ^ (1 << bitIndex))}));
+    }
+
+    void zeroSector(int offset) {
+        int start = offset - offset % SECTOR_BYTES;
+        damageContent(new Change(start, new byte[Math.min(SECTOR_BYTES, visible.size - start)]));
+    }
+
+    void loseTail(int size) {
+        damageContent(new Change(size, null));
+    }
+
+    private void damageContent(Change change) {
+        visible.apply(change);
+        if (change.offset() < durable.size) {
+            durable.apply(change);
         }
     }
 

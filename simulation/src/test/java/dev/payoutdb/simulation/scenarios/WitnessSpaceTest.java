@@ -87,7 +87,10 @@ class WitnessSpaceTest extends Scenario {
 
     @SeededTest
     void refusesWritesAtItsCapacityOfChunksUntilTheRegionCatchesUp(long seed) {
-        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_CHUNKS, 50));
+        // With this segment size, each of the first 64 chunks has its own index entry.
+        start(
+                seed,
+                createEagerTrimming().set(Setting.LOG_SEGMENT_BYTES, 2_048).set(Setting.WITNESS_CAPACITY_CHUNKS, 50));
         PacketFilter stall = stallReplication();
         int writeCount = 0;
 

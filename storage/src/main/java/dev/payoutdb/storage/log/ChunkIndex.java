@@ -1,49 +1,81 @@
 package dev.payoutdb.storage.log;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The boundaries, epochs and journal addresses of one shard's chunks, in 20 bytes of primitive arrays for each. */
+/** The {@link ChunkRun}s that cover one log from its base to its end, in 32 bytes of one primitive array for each. */
 final class ChunkIndex {
-    private static final int MIN_CAPACITY = 16;
+    /** The {@code mergeAddress} with which a chunk always gets a run of its own. */
+    static final long NO_MERGE = Long.MAX_VALUE;
 
-    /** What the index holds for one chunk. {@code size} is that of its journal entry. */
-    record Location(long epoch, long firstPosition, long lastPosition, long address, int size, boolean bodiesMissing) {
-        static Location describeChunk(LogChunk chunk, long address) {
-            return new Location(
-                    chunk.getEpoch(),
-                    chunk.getFirstPosition(),
-                    Protos.getLastPosition(chunk),
-                    address,
-                    Entry.computeSize(chunk),
-                    chunk.getBodiesMissing());
-        }
+    private static final int MIN_CAPACITY = 16;
+    private static final int LAST_POSITION_FIELD = 0;
+    private static final int EPOCH_FIELD = 1;
+    private static final int ADDRESS_FIELD = 2;
+    /** The span in the upper 32 bits, then the size, and {@code bodiesMissing} in the lowest bit. */
+    private static final int SIZES_FIELD = 3;
+
+    private static final int FIELD_COUNT = 4;
+    static final int RUN_BYTES = FIELD_COUNT * Long.BYTES;
+
+    /** Is told of the undamaged runs that enter and leave the index. */
+    interface Listener {
+        void onAdded(ChunkRun run);
+
+        void onRemoved(ChunkRun run);
     }
 
-    /** The key is the first retained position of the epoch. */
-    private final NavigableMap<Long, Long> epochsByPosition = new TreeMap<>();
-
-    private long[] lastPositions = new long[MIN_CAPACITY];
-    private long[] addresses = new long[MIN_CAPACITY];
-    /** Negated for a chunk whose bodies are missing. */
-    private int[] signedSizes = new int[MIN_CAPACITY];
-    /** The array index of chunk 0. */
+    private long[] fields = new long[MIN_CAPACITY * FIELD_COUNT];
+    /** The number of trimmed runs that precede run 0 in {@link #fields}. */
     private int head;
 
-    private int chunkCount;
+    private int runCount;
+    private int damagedRunCount;
     private LogPoint base;
+    private @Nullable Listener listener;
+    /** The chunk whose entry is this log's newest. Only its run can be extended without spanning an obsolete copy. */
+    private @Nullable ChunkRun lastStored;
 
     ChunkIndex(LogPoint base) {
         this.base = base;
+    }
+
+    /** Reads what {@link #encode} wrote for a log with {@code base}. */
+    static ChunkIndex decode(LogPoint base, ByteBuffer source) {
+        ChunkIndex index = new ChunkIndex(base);
+        index.runCount = source.getInt();
+        index.fields = new long[index.runCount * FIELD_COUNT];
+        source.asLongBuffer().get(index.fields);
+        source.position(source.position() + index.fields.length * Long.BYTES);
+        for (int i = 0; i < index.runCount; i++) {
+            index.reportAdded(index.getRun(i));
+        }
+        return index;
+    }
+
+    int getEncodedSize() {
+        return Integer.BYTES + runCount * RUN_BYTES;
+    }
+
+    void encode(ByteBuffer target) {
+        int endOffset = target.position() + getEncodedSize();
+        target.putInt(runCount).asLongBuffer().put(fields, head * FIELD_COUNT, runCount * FIELD_COUNT);
+        target.position(endOffset);
+    }
+
+    /** Sets the listener, and reports the present runs to it. */
+    void setListener(Listener listener) {
+        this.listener = listener;
+        damagedRunCount = 0;
+        for (int i = 0; i < runCount; i++) {
+            reportAdded(getRun(i));
+        }
     }
 
     LogPoint getBase() {
@@ -51,15 +83,19 @@ final class ChunkIndex {
     }
 
     long getEndPosition() {
-        return getPositionBefore(chunkCount);
+        return getPositionBefore(runCount);
     }
 
     LogPoint getEnd() {
         return getPointAt(getEndPosition());
     }
 
-    int getChunkCount() {
-        return chunkCount;
+    int getRunCount() {
+        return runCount;
+    }
+
+    boolean hasDamagedRuns() {
+        return damagedRunCount > 0;
     }
 
     LogPoint getPointAt(long position) {
@@ -67,59 +103,56 @@ final class ChunkIndex {
     }
 
     long getEpochAt(long position) {
-        checkPosition(position, base.getPosition());
-        Map.Entry<Long, Long> epochStart = epochsByPosition.floorEntry(position);
-        return epochStart == null ? base.getEpoch() : epochStart.getValue();
+        return position == base.getPosition() ? base.getEpoch() : getField(findRun(position), EPOCH_FIELD);
     }
 
-    List<LogPoint> getEpochStarts() {
-        List<LogPoint> points = new ArrayList<>();
-        epochsByPosition.forEach((position, epoch) -> points.add(Protos.createPoint(epoch, position)));
-        return points;
+    /** Returns whether the base or a retained record has that epoch and position. */
+    boolean containsRecord(long epoch, long position) {
+        return position >= base.getPosition() && position <= getEndPosition() && getEpochAt(position) == epoch;
     }
 
-    /** Returns the number of chunks that end at or before {@code position}. */
-    int countChunksThrough(long position) {
-        int result = Arrays.binarySearch(lastPositions, head, head + chunkCount, position);
-        return (result >= 0 ? result + 1 : -result - 1) - head;
+    /** Returns the summary. The epochs of the runs must not decrease. */
+    LogSummary getSummary() {
+        LogSummary.Builder summary = LogSummary.newBuilder().setBase(base).setEndPosition(getEndPosition());
+        for (int i = 0; i < runCount; i = countRunsUpTo(EPOCH_FIELD, getField(i, EPOCH_FIELD))) {
+            summary.addEpochStarts(Protos.createPoint(getField(i, EPOCH_FIELD), getPositionBefore(i) + 1));
+        }
+        return summary.build();
     }
 
-    /** Returns the index of the chunk that holds the retained {@code position}. */
-    int findChunk(long position) {
-        checkPosition(position, base.getPosition() + 1);
-        return countChunksThrough(position - 1);
+    /** Returns the number of runs that end at or before {@code position}. */
+    int countRunsThrough(long position) {
+        return countRunsUpTo(LAST_POSITION_FIELD, position);
     }
 
-    /** Returns the position that precedes chunk {@code index}, which may be the chunk count. */
+    /** Returns the index of the run that holds the retained {@code position}. */
+    int findRun(long position) {
+        if (position <= base.getPosition() || position > getEndPosition()) {
+            throw new IllegalArgumentException(
+                    "position=%d is outside (%d, %d]".formatted(position, base.getPosition(), getEndPosition()));
+        }
+        return countRunsThrough(position - 1);
+    }
+
+    /** Returns the position that precedes run {@code index}, which may be the run count. */
     long getPositionBefore(int index) {
-        return index == 0 ? base.getPosition() : lastPositions[head + index - 1];
+        return index == 0 ? base.getPosition() : getField(index - 1, LAST_POSITION_FIELD);
     }
 
-    long getAddress(int index) {
-        return addresses[head + index];
-    }
-
-    int getSize(int index) {
-        return Math.abs(signedSizes[head + index]);
-    }
-
-    boolean areBodiesMissing(int index) {
-        return signedSizes[head + index] < 0;
-    }
-
-    Location getLocation(int index) {
-        long lastPosition = lastPositions[head + index];
-        return new Location(
-                getEpochAt(lastPosition),
+    ChunkRun getRun(int index) {
+        long sizes = getField(index, SIZES_FIELD);
+        return new ChunkRun(
+                getField(index, EPOCH_FIELD),
                 getPositionBefore(index) + 1,
-                lastPosition,
-                getAddress(index),
-                getSize(index),
-                areBodiesMissing(index));
+                getField(index, LAST_POSITION_FIELD),
+                getField(index, ADDRESS_FIELD),
+                (int) (sizes >>> Integer.SIZE),
+                (int) sizes >>> 1,
+                (sizes & 1) == 1);
     }
 
     /** Throws unless {@code chunk} can be appended. */
-    void checkFollowsEnd(Location chunk) {
+    void checkFollowsEnd(ChunkRun chunk) {
         long endPosition = getEndPosition();
         long endEpoch = getEpochAt(endPosition);
         if (chunk.firstPosition() != endPosition + 1
@@ -132,69 +165,143 @@ final class ChunkIndex {
         }
     }
 
-    void append(Location chunk) {
-        checkFollowsEnd(chunk);
-        if (head + chunkCount == addresses.length) {
-            resizeArrays();
+    /**
+     * Like {@link #putRun}, for the chunk of this log's newest entry. It joins the preceding run if that has room, and
+     * starts at or after {@code mergeAddress}.
+     */
+    void putChunk(ChunkRun chunk, long mergeAddress) {
+        ChunkRun run = chunk;
+        long previousPosition = chunk.firstPosition() - 1;
+        if (lastStored != null
+                && lastStored.address() >= mergeAddress
+                && lastStored.lastPosition() == previousPosition
+                && previousPosition > base.getPosition()) {
+            ChunkRun previous = getRun(findRun(previousPosition));
+            if (previous.address() >= mergeAddress
+                    && previous.getEndAddress() == lastStored.getEndAddress()
+                    && previous.canMergeWith(chunk)) {
+                run = previous.mergeWith(chunk);
+            }
         }
-        if (chunkCount == 0 || epochsByPosition.lastEntry().getValue() != chunk.epoch()) {
-            epochsByPosition.put(chunk.firstPosition(), chunk.epoch());
+        putRun(run);
+        lastStored = chunk;
+    }
+
+    /** Appends {@code run}, or lets it replace the retained positions that it covers. */
+    void putRun(ChunkRun run) {
+        if (run.firstPosition() == getEndPosition() + 1) {
+            replaceRuns(runCount, runCount, List.of(run));
+            return;
         }
-        setLocation(chunkCount++, chunk);
+        int firstIndex = findRun(run.firstPosition());
+        int lastIndex = findRun(Math.min(run.lastPosition(), getEndPosition()));
+        ChunkRun first = getRun(firstIndex);
+        ChunkRun last = getRun(lastIndex);
+        List<ChunkRun> replacements = new ArrayList<>(3);
+        if (first.firstPosition() < run.firstPosition()) {
+            replacements.add(first.slicePositions(first.firstPosition(), run.firstPosition() - 1));
+        }
+        replacements.add(run);
+        if (last.lastPosition() > run.lastPosition()) {
+            replacements.add(last.slicePositions(run.lastPosition() + 1, last.lastPosition()));
+        }
+        replaceRuns(firstIndex, lastIndex + 1, replacements);
     }
 
-    /** Returns the index of the retained chunk with the epoch and the positions of {@code chunk}, or throws. */
-    int findMatchingChunk(Location chunk) {
-        int index = findChunk(chunk.firstPosition());
-        Location retained = getLocation(index);
-        checkArgument(
-                retained.epoch() == chunk.epoch()
-                        && retained.firstPosition() == chunk.firstPosition()
-                        && retained.lastPosition() == chunk.lastPosition(),
-                "chunk=%s does not match retainedChunk=%s",
-                chunk,
-                retained);
-        return index;
+    /** Replaces the runs {@code [startIndex, endIndex)}. The result must cover consecutive positions. */
+    void replaceRuns(int startIndex, int endIndex, List<ChunkRun> replacements) {
+        reportRemoved(startIndex, endIndex);
+        int growth = replacements.size() - (endIndex - startIndex);
+        if ((head + runCount + growth) * FIELD_COUNT > fields.length) {
+            resizeArray(runCount + growth);
+        }
+        if (growth != 0) {
+            int tailOffset = (head + endIndex) * FIELD_COUNT;
+            System.arraycopy(
+                    fields, tailOffset, fields, tailOffset + growth * FIELD_COUNT, (runCount - endIndex) * FIELD_COUNT);
+            runCount += growth;
+        }
+        int offset = (head + startIndex) * FIELD_COUNT;
+        for (ChunkRun run : replacements) {
+            fields[offset + LAST_POSITION_FIELD] = run.lastPosition();
+            fields[offset + EPOCH_FIELD] = run.epoch();
+            fields[offset + ADDRESS_FIELD] = run.address();
+            fields[offset + SIZES_FIELD] =
+                    ((long) run.span() << Integer.SIZE) | ((long) run.size() << 1) | (run.bodiesMissing() ? 1 : 0);
+            offset += FIELD_COUNT;
+            reportAdded(run);
+        }
     }
 
-    void setLocation(int index, Location chunk) {
-        lastPositions[head + index] = chunk.lastPosition();
-        addresses[head + index] = chunk.address();
-        signedSizes[head + index] = chunk.bodiesMissing() ? -chunk.size() : chunk.size();
-    }
-
+    /** Removes all after {@code position}, which must be a chunk boundary from the base to the end. */
     void truncateAfter(long position) {
-        chunkCount = countChunksThrough(position);
-        epochsByPosition.tailMap(position, false).clear();
+        if (position == getEndPosition()) {
+            return;
+        }
+        int index = findRun(position + 1);
+        ChunkRun cut = getRun(index);
+        replaceRuns(
+                index,
+                runCount,
+                cut.firstPosition() > position
+                        ? List.of()
+                        : List.of(cut.slicePositions(cut.firstPosition(), position)));
+        lastStored = null;
     }
 
-    void trimThrough(long position) {
-        int removedCount = countChunksThrough(position);
-        LogPoint newBase = getPointAt(getPositionBefore(removedCount));
-        if (removedCount < chunkCount) {
-            epochsByPosition.put(newBase.getPosition() + 1, getEpochAt(newBase.getPosition() + 1));
-        }
-        epochsByPosition.headMap(newBase.getPosition(), true).clear();
+    /** Removes all up to {@code newBase}, which must be a retained chunk boundary. */
+    void trimThrough(LogPoint newBase) {
+        int removedCount = countRunsThrough(newBase.getPosition());
+        reportRemoved(0, removedCount);
         base = newBase;
         head += removedCount;
-        chunkCount -= removedCount;
-        if (addresses.length > 4 * (chunkCount + MIN_CAPACITY)) {
-            resizeArrays();
+        runCount -= removedCount;
+        if (fields.length / FIELD_COUNT > 4 * (runCount + MIN_CAPACITY)) {
+            resizeArray(runCount);
         }
     }
 
-    private void resizeArrays() {
-        int end = head + chunkCount + chunkCount / 2 + MIN_CAPACITY;
-        lastPositions = Arrays.copyOfRange(lastPositions, head, end);
-        addresses = Arrays.copyOfRange(addresses, head, end);
-        signedSizes = Arrays.copyOfRange(signedSizes, head, end);
+    private long getField(int index, int field) {
+        return fields[(head + index) * FIELD_COUNT + field];
+    }
+
+    /** Returns the number of runs whose {@code field}, which must be sorted, is at most {@code value}. */
+    private int countRunsUpTo(int field, long value) {
+        int low = 0;
+        int high = runCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getField(middle, field) <= value) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private void reportAdded(ChunkRun run) {
+        if (run.isDamaged()) {
+            damagedRunCount++;
+        } else if (listener != null) {
+            listener.onAdded(run);
+        }
+    }
+
+    private void reportRemoved(int startIndex, int endIndex) {
+        for (int i = startIndex; i < endIndex; i++) {
+            ChunkRun run = getRun(i);
+            if (run.isDamaged()) {
+                damagedRunCount--;
+            } else if (listener != null) {
+                listener.onRemoved(run);
+            }
+        }
+    }
+
+    private void resizeArray(int requiredRunCount) {
+        int capacity = requiredRunCount + requiredRunCount / 4 + MIN_CAPACITY;
+        fields = Arrays.copyOfRange(fields, head * FIELD_COUNT, (head + capacity) * FIELD_COUNT);
         head = 0;
-    }
-
-    private void checkPosition(long position, long minimumPosition) {
-        if (position < minimumPosition || position > getEndPosition()) {
-            throw new IllegalArgumentException(
-                    "position=%d is outside [%d, %d]".formatted(position, minimumPosition, getEndPosition()));
-        }
     }
 }

@@ -1,6 +1,6 @@
 package dev.payoutdb.storage.log;
 
-/** Durable bytes of the journal are damaged or missing. */
+/** The valid entries or the files of a journal contradict each other, as if they came from different journals. */
 public final class CorruptLogException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -51,16 +51,27 @@ record Entry(EntryType type, int shard, ByteString payload) {
         encode(target, salt, fileOffset, type, 0, Empty.getDefaultInstance());
     }
 
+    /** Returns a {@link EntryType#FILLER} of {@code size} bytes, which will be stored at {@code fileOffset}. */
+    static ByteBuffer encodeFiller(long salt, long fileOffset, int size) {
+        ByteBuffer filler = ByteBuffer.allocate(size);
+        filler.putInt(LENGTH_OFFSET, size - HEADER_BYTES).put(TYPE_OFFSET, EntryType.FILLER.getCode());
+        return filler.putInt(0, computeChecksum(filler, 0, size, salt, fileOffset));
+    }
+
     /** Returns the unverified size of the entry whose header is at {@code start}, or -1 if it is out of range. */
     static int peekSize(ByteBuffer source, int start) {
         int payloadBytes = source.getInt(start + LENGTH_OFFSET);
         return payloadBytes < 0 || payloadBytes > MAX_BYTES - HEADER_BYTES ? -1 : HEADER_BYTES + payloadBytes;
     }
 
-    static boolean isWriteStart(ByteBuffer source, int start, long salt, long fileOffset) {
-        return source.get(start + TYPE_OFFSET) == EntryType.WRITE_START.getCode()
-                && peekSize(source, start) == HEADER_BYTES
-                && decode(source, start, salt, fileOffset) != null;
+    static boolean hasKnownType(ByteBuffer source, int start) {
+        return EntryType.findByCode(source.get(start + TYPE_OFFSET)) != null;
+    }
+
+    /** Returns whether the unverified header at {@code start} is that of a chunk of {@code shard}. */
+    static boolean isChunkOf(ByteBuffer source, int start, int shard) {
+        EntryType type = EntryType.findByCode(source.get(start + TYPE_OFFSET));
+        return source.getInt(start + SHARD_OFFSET) == shard && type != null && type.hasChunk();
     }
 
     /** Returns the entry at {@code start}, whose payload aliases {@code source}, or null if it is not valid. */

@@ -2,6 +2,7 @@ package dev.payoutdb.storage.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
 import dev.payoutdb.core.runtime.Disk;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +36,38 @@ final class Journal {
 
     /** Bytes of the journal that start at {@code address}. */
     record Extent(Segment segment, long address, ByteBuffer bytes) {
-        boolean containsEntry(long entryAddress, int size) {
-            return entryAddress >= address && entryAddress + size <= address + bytes.limit();
+        boolean containsRun(ChunkRun run) {
+            return run.address() >= address && run.getEndAddress() <= address + bytes.limit();
         }
 
-        Entry decodeEntry(long entryAddress) {
-            return segment.decodeEntry(bytes, (int) (entryAddress - address), entryAddress);
+        /** Returns the index of {@code byteAddress} in {@link #bytes}. */
+        int getIndex(long byteAddress) {
+            return (int) (byteAddress - address);
         }
+
+        /** Returns the entry at {@code entryAddress}, or null if it is not valid. */
+        @Nullable
+        Entry decodeEntry(long entryAddress) {
+            return Entry.decode(
+                    bytes,
+                    getIndex(entryAddress),
+                    segment.getHeader().salt(),
+                    entryAddress - segment.getStartAddress());
+        }
+    }
+
+    /** Takes part in the start of a segment. Both calls precede the change whose entry is the segment's first. */
+    interface SegmentListener {
+        List<ShardCheckpoint> createCheckpoints();
+
+        void onSegmentStarted();
     }
 
     private final EventLoop loop;
     private final long segmentBytes;
     private final SegmentSet segments;
     private final SegmentWriter writer;
-    private final Supplier<List<ShardCheckpoint>> checkpointSource;
+    private final SegmentListener segmentListener;
     private final NavigableMap<Long, WriteGroup> groupsByAddress = new TreeMap<>();
     private final Deque<SyncRequest> syncRequests = new ArrayDeque<>();
     private ByteBuffer openBuffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
@@ -65,20 +83,25 @@ final class Journal {
             EventLoop loop,
             long segmentBytes,
             SegmentSet segments,
-            Supplier<List<ShardCheckpoint>> checkpointSource) {
+            long endAddress,
+            SegmentListener segmentListener) {
         this.loop = loop;
         this.segmentBytes = segmentBytes;
         this.segments = segments;
-        this.checkpointSource = checkpointSource;
+        this.segmentListener = segmentListener;
         Segment newest = segments.getNewest();
         this.writer = new SegmentWriter(disk, segmentBytes, newest);
-        this.rolloverAddress = computeRolloverAddress(newest);
-        this.endAddress = newest.getStartAddress() + newest.getFile().getSize();
+        this.rolloverAddress = newest.getHeader().isCurrentVersion() ? computeRolloverAddress(newest) : endAddress;
+        this.endAddress = endAddress;
         this.durableAddress = endAddress;
     }
 
     long getEndAddress() {
         return endAddress;
+    }
+
+    long getDurableAddress() {
+        return durableAddress;
     }
 
     long getSizeBytes() {
@@ -96,21 +119,23 @@ final class Journal {
         if (endAddress - durableAddress >= MAX_UNSYNCED_BYTES) {
             flushBlocking();
         }
-        if (endAddress >= rolloverAddress) {
+        boolean startsSegment = endAddress >= rolloverAddress;
+        if (startsSegment) {
             startSegment();
         }
         reserveBuffer(Entry.HEADER_BYTES + size);
-        Segment segment = segments.getNewest();
-        long salt = segment.getHeader().salt();
         if (openBuffer.position() == 0) {
-            Entry.encodeMarker(openBuffer, salt, endAddress - segment.getStartAddress(), EntryType.WRITE_START);
-            endAddress += Entry.HEADER_BYTES;
+            startWrite();
         }
+        Segment segment = segments.getNewest();
         long address = endAddress;
-        Entry.encode(openBuffer, salt, address - segment.getStartAddress(), type, shard, payload);
+        Entry.encode(openBuffer, segment.getHeader().salt(), address - segment.getStartAddress(), type, shard, payload);
         endAddress += size;
         if (openBuffer.position() >= BACKGROUND_WRITE_BYTES) {
             scheduleFlush();
+        }
+        if (startsSegment) {
+            segmentListener.onSegmentStarted();
         }
         return address;
     }
@@ -136,10 +161,19 @@ final class Journal {
         return Math.min(durableAddress, segments.getAddressLimit(segments.getSegmentAt(address)));
     }
 
-    Extent readFromFile(long address, int size) {
+    /** Copies a range of one segment: the durable part from its file, and the rest from memory. */
+    Extent readExtent(long address, int size) {
         Segment segment = segments.getSegmentAt(address);
-        ByteBuffer bytes = ByteBuffer.allocate(size);
-        segment.getFile().read(address - segment.getStartAddress(), bytes);
+        ByteBuffer bytes = ByteBuffer.allocate(size).limit(Math.clamp(durableAddress - address, 0, size));
+        if (bytes.hasRemaining()) {
+            segment.readBytes(address - segment.getStartAddress(), bytes);
+        }
+        for (bytes.limit(size); bytes.hasRemaining(); ) {
+            Extent source = requireNonNull(findInMemory(address + bytes.position()));
+            int start = source.getIndex(address + bytes.position());
+            bytes.put(source.bytes()
+                    .slice(start, Math.min(bytes.remaining(), source.bytes().limit() - start)));
+        }
         return new Extent(segment, address, bytes.flip());
     }
 
@@ -168,6 +202,10 @@ final class Journal {
         }
         closed = true;
         try {
+            sealOpenBuffer();
+            // An empty write proves that the previous one is complete, so that damage in it is not taken for a torn
+            // write.
+            startWrite();
             sealOpenBuffer();
             writer.writeQueuedGroups();
         } finally {
@@ -201,7 +239,7 @@ final class Journal {
         });
     }
 
-    private void flushBlocking() {
+    void flushBlocking() {
         sealOpenBuffer();
         writer.writeQueuedGroups();
         advanceDurableAddress(endAddress);
@@ -225,6 +263,13 @@ final class Journal {
             }
             syncRequests.removeFirst().onDurable().run();
         }
+    }
+
+    private void startWrite() {
+        Segment segment = segments.getNewest();
+        Entry.encodeMarker(
+                openBuffer, segment.getHeader().salt(), endAddress - segment.getStartAddress(), EntryType.WRITE_START);
+        endAddress += Entry.HEADER_BYTES;
     }
 
     private void sealOpenBuffer() {
@@ -252,11 +297,11 @@ final class Journal {
     private void startSegment() {
         sealOpenBuffer();
         Segment previous = segments.getNewest();
-        SegmentHeader header = new SegmentHeader(
+        SegmentHeader header = SegmentHeader.create(
                 previous.getHeader().sequence() + 1,
-                loop.nanoTime(),
+                previous.getHeader().getBaseSalt(),
                 endAddress - previous.getStartAddress(),
-                checkpointSource.get());
+                segmentListener.createCheckpoints());
         Segment segment = new Segment(header, endAddress);
         segments.addSegment(segment);
         endAddress += header.getSize();

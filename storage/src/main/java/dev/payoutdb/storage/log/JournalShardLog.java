@@ -4,40 +4,78 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.MessageLite;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogCheckpoint;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.runtime.Disk;
-import dev.payoutdb.storage.log.ChunkIndex.Location;
 import java.util.List;
+import java.util.Optional;
 
 /** One shard's view of the journal. Each change is validated, then appended to the journal, then applied in memory. */
-final class JournalShardLog implements ShardLog {
-    /** What the shards of one store share. */
-    record Context(Disk disk, Journal journal, SegmentSet segments, Runnable afterTrim) {}
+final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
+    /** A checkpoint is repeated at this distance, so that one bad block does not take a change and all its copies. */
+    private static final int CHECKPOINT_COPY_DISTANCE_BYTES = 8 << 10;
+
+    /**
+     * What the shards of one store share.
+     *
+     * @param denseRunCount the number of runs in all indexes from which appended chunks share runs
+     */
+    record Context(
+            Disk disk,
+            Journal journal,
+            SegmentSet segments,
+            JournalDamage damage,
+            long denseRunCount,
+            Runnable afterTrim) {
+        boolean isSparse() {
+            return denseRunCount < Long.MAX_VALUE;
+        }
+    }
 
     private final int shard;
     private final Context context;
     private final Journal journal;
+    private final SegmentSet segments;
     private ChunkIndex index;
     private long committedPosition;
     private ByteString metadata;
+    private boolean inexact;
+    private long checkpointedDamageCount;
+    private long checkpointAddress = -1;
+    private long checkpointCopyAddress = Long.MAX_VALUE;
 
-    JournalShardLog(Context context, ShardCheckpoint checkpoint, ChunkIndex index) {
+    JournalShardLog(Context context, ShardCheckpoint checkpoint, ChunkIndex index, boolean inexact) {
         this.shard = checkpoint.shard();
         this.context = context;
         this.journal = context.journal();
+        this.segments = context.segments();
         this.index = index;
         this.committedPosition = checkpoint.committedPosition();
         this.metadata = checkpoint.metadata();
-        for (int i = 0; i < index.getChunkCount(); i++) {
-            context.segments().retainEntry(index.getAddress(i), index.getSize(i));
-        }
+        this.inexact = inexact;
+        index.setListener(this);
     }
 
     ShardCheckpoint createCheckpoint() {
         return new ShardCheckpoint(shard, getBase(), getEnd(), committedPosition, metadata);
+    }
+
+    ChunkIndex getIndex() {
+        return index;
+    }
+
+    @Override
+    public void onAdded(ChunkRun run) {
+        segments.retainRun(run);
+    }
+
+    @Override
+    public void onRemoved(ChunkRun run) {
+        segments.releaseRun(run, journal.getEndAddress());
     }
 
     @Override
@@ -52,11 +90,7 @@ final class JournalShardLog implements ShardLog {
 
     @Override
     public LogSummary getSummary() {
-        return LogSummary.newBuilder()
-                .setBase(getBase())
-                .setEndPosition(index.getEndPosition())
-                .addAllEpochStarts(index.getEpochStarts())
-                .build();
+        return index.getSummary();
     }
 
     @Override
@@ -66,20 +100,74 @@ final class JournalShardLog implements ShardLog {
 
     @Override
     public boolean areBodiesMissing(long position) {
-        return index.areBodiesMissing(index.findChunk(position));
+        return index.getRun(index.findRun(position)).bodiesMissing();
+    }
+
+    @Override
+    public boolean mayHaveLostChanges() {
+        return inexact;
+    }
+
+    @Override
+    public Optional<DamagedRange> findDamage(long afterPosition) {
+        if (index.hasDamagedRuns()) {
+            for (int i = index.countRunsThrough(afterPosition); i < index.getRunCount(); i++) {
+                ChunkRun run = index.getRun(i);
+                if (run.isDamaged()) {
+                    return Optional.of(
+                            new DamagedRange(Math.max(afterPosition, run.firstPosition() - 1), findDamageEnd(i)));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private long findDamageEnd(int startIndex) {
+        int endIndex = startIndex;
+        while (endIndex < index.getRunCount() && index.getRun(endIndex).isDamaged()) {
+            endIndex++;
+        }
+        return index.getPositionBefore(endIndex);
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return index.hasDamagedRuns();
+    }
+
+    @Override
+    public boolean isDamagedAt(long position) {
+        return index.hasDamagedRuns() && index.getRun(index.findRun(position)).isDamaged();
     }
 
     @Override
     public void append(LogChunk chunk) {
-        index.checkFollowsEnd(Location.describeChunk(chunk, 0));
-        index.append(storeChunk(EntryType.APPEND, chunk));
+        index.checkFollowsEnd(ChunkRun.describeChunk(chunk, 0));
+        boolean startsEpoch = chunk.getEpoch() != index.getEpochAt(index.getEndPosition());
+        storeChunk(EntryType.APPEND, chunk, segments.getLiveRunCount() >= context.denseRunCount());
+        finishChange(startsEpoch);
     }
 
     @Override
-    public void restoreBodies(LogChunk chunk) {
+    public void replaceChunk(LogChunk chunk) {
+        long firstPosition = chunk.getFirstPosition();
+        long lastPosition = Protos.getLastPosition(chunk);
         checkArgument(
-                !chunk.getBodiesMissing(), "The chunk at firstPosition=%s has no bodies", chunk.getFirstPosition());
-        replaceChunk(index.findMatchingChunk(Location.describeChunk(chunk, 0)), chunk);
+                areBodiesMissing(firstPosition) || !chunk.getBodiesMissing(),
+                "The chunk at firstPosition=%s lacks the bodies of the retained one",
+                firstPosition);
+        checkArgument(
+                lastPosition >= firstPosition
+                        && index.containsRecord(chunk.getEpoch(), firstPosition)
+                        && index.containsRecord(chunk.getEpoch(), lastPosition),
+                "No chunk with epoch=%s and positions [%s, %s] is retained",
+                chunk.getEpoch(),
+                firstPosition,
+                lastPosition);
+        checkBoundary(firstPosition - 1);
+        checkBoundary(lastPosition);
+        storeChunk(EntryType.REPLACE, chunk, context.isSparse());
+        finishChange(false);
     }
 
     @Override
@@ -89,17 +177,12 @@ final class JournalShardLog implements ShardLog {
                 "afterPosition=%s is below basePosition=%s",
                 afterPosition,
                 getBase().getPosition());
-        long lastPosition = Math.min(endPosition, index.getEndPosition());
-        if (afterPosition >= lastPosition) {
-            return List.of();
+        ChunkReader reader = new ChunkReader(
+                journal, index, shard, afterPosition, Math.min(endPosition, index.getEndPosition()), maxBytes);
+        for (ChunkRun invalid = reader.readUntilInvalidRun(); invalid != null; invalid = reader.readUntilInvalidRun()) {
+            salvageRun(index.findRun(invalid.firstPosition()));
         }
-        int startIndex = index.countChunksThrough(afterPosition);
-        int endIndex = startIndex;
-        long totalBytes = 0;
-        do {
-            totalBytes += index.getSize(endIndex++) - Entry.HEADER_BYTES;
-        } while (totalBytes < maxBytes && index.getPositionBefore(endIndex) < lastPosition);
-        return ChunkReader.readChunks(journal, index, startIndex, endIndex);
+        return reader.getChunks();
     }
 
     @Override
@@ -112,38 +195,41 @@ final class JournalShardLog implements ShardLog {
         if (position >= index.getEndPosition()) {
             return;
         }
-        int keptCount = countChunksThroughBoundary(position);
-        journal.appendEntry(EntryType.TRUNCATE, shard, index.getPointAt(position));
-        releaseChunks(keptCount, index.getChunkCount());
+        checkBoundary(position);
+        appendChange(EntryType.TRUNCATE, index.getPointAt(position));
         index.truncateAfter(position);
+        finishChange(true);
     }
 
     @Override
     public void archiveAfter(long position) {
         if (position < index.getEndPosition()) {
-            long boundary = index.getPositionBefore(countChunksThroughBoundary(position));
-            LogArchive.writeArchive(context.disk(), shard, this, boundary);
+            checkBoundary(position);
+            LogArchive.writeArchives(context.disk(), shard, this, position);
         }
     }
 
     @Override
     public void trimThrough(long position) {
-        int removedCount = index.countChunksThrough(position);
+        int removedCount = index.countRunsThrough(position);
         if (removedCount == 0) {
             return;
         }
-        journal.appendEntry(EntryType.TRIM, shard, index.getPointAt(index.getPositionBefore(removedCount)));
-        releaseChunks(0, removedCount);
-        index.trimThrough(position);
+        LogPoint base = index.getPointAt(index.getPositionBefore(removedCount));
+        appendChange(EntryType.TRIM, base);
+        index.trimThrough(base);
+        finishChange(false);
         context.afterTrim().run();
     }
 
     @Override
     public void reset(LogPoint base) {
-        journal.appendEntry(EntryType.RESET, shard, base);
-        releaseChunks(0, index.getChunkCount());
+        appendChange(EntryType.RESET, base);
+        index.truncateAfter(index.getBase().getPosition());
         index = new ChunkIndex(base);
+        index.setListener(this);
         committedPosition = 0;
+        finishChange(true);
     }
 
     @Override
@@ -158,8 +244,11 @@ final class JournalShardLog implements ShardLog {
                 "position=%s is outside [0, %s]",
                 position,
                 index.getEndPosition());
-        journal.appendEntry(EntryType.COMMIT, shard, Protos.createPoint(0, position));
+        appendChange(
+                EntryType.COMMIT,
+                position < getBase().getPosition() ? Protos.createPoint(0, position) : index.getPointAt(position));
         committedPosition = position;
+        finishChange(false);
     }
 
     @Override
@@ -169,47 +258,96 @@ final class JournalShardLog implements ShardLog {
 
     @Override
     public void setMetadata(ByteString metadata) {
+        // No checkpoint precedes this entry, so no crash ends mayHaveLostChanges without keeping the new metadata.
         journal.appendEntry(EntryType.METADATA, shard, BytesValue.of(metadata));
         this.metadata = metadata;
+        finishChange(true);
     }
 
     /** Copies about {@code maxBytes} of the chunks below {@code addressLimit} to the end, and returns their size. */
     long moveChunks(long addressLimit, long maxBytes) {
         long movedBytes = 0;
-        for (int i = 0; i < index.getChunkCount() && movedBytes < maxBytes; i++) {
-            if (index.getAddress(i) < addressLimit) {
-                replaceChunk(i, ChunkReader.readChunks(journal, index, i, i + 1).getFirst());
-                movedBytes += index.getSize(i);
+        int runIndex = 0;
+        while (runIndex < index.getRunCount() && movedBytes < maxBytes) {
+            ChunkRun run = index.getRun(runIndex++);
+            if (!run.isDamaged() && run.address() < addressLimit) {
+                for (LogChunk chunk : read(run.firstPosition() - 1, run.lastPosition(), Integer.MAX_VALUE)) {
+                    storeChunk(EntryType.REPLACE, chunk, context.isSparse());
+                    finishChange(false);
+                }
+                movedBytes += run.size();
+                runIndex = index.countRunsThrough(run.lastPosition());
             }
         }
         return movedBytes;
     }
 
-    private void replaceChunk(int chunkIndex, LogChunk chunk) {
-        Location location = storeChunk(EntryType.REPLACE, chunk);
-        releaseChunks(chunkIndex, chunkIndex + 1);
-        index.setLocation(chunkIndex, location);
-    }
-
-    private Location storeChunk(EntryType type, LogChunk chunk) {
-        Location location = Location.describeChunk(chunk, journal.appendEntry(type, shard, chunk));
-        context.segments().retainEntry(location.address(), location.size());
-        return location;
-    }
-
-    private void releaseChunks(int startIndex, int endIndex) {
-        for (int i = startIndex; i < endIndex; i++) {
-            context.segments().releaseEntry(index.getAddress(i), index.getSize(i), journal.getEndAddress());
+    /** Makes later replays exact from here on, if damage was found since the last checkpoint. */
+    void appendCheckpointAfterDamage() {
+        if (checkpointedDamageCount < context.damage().getCount()) {
+            finishChange(true);
         }
     }
 
-    private int countChunksThroughBoundary(long position) {
-        int chunkCount = index.countChunksThrough(position);
+    /** Marks as damaged the unreadable chunks of the runs that overlap {@code [startAddress, endAddress)}. */
+    void isolateDamage(long startAddress, long endAddress) {
+        for (int i = index.getRunCount() - 1; i >= 0; i--) {
+            ChunkRun run = index.getRun(i);
+            if (!run.isDamaged() && run.address() < endAddress && run.getEndAddress() > startAddress) {
+                salvageRun(i);
+            }
+        }
+    }
+
+    private void salvageRun(int runIndex) {
+        ChunkRun run = index.getRun(runIndex);
+        if (run.getEndAddress() > journal.getDurableAddress()) {
+            journal.flushBlocking();
+        }
+        index.replaceRuns(
+                runIndex,
+                runIndex + 1,
+                RunSalvage.splitRun(segments.getSegmentAt(run.address()), context.damage(), shard, run));
+    }
+
+    private void storeChunk(EntryType type, LogChunk chunk, boolean mayShareRun) {
+        ChunkRun run = ChunkRun.describeChunk(chunk, appendChange(type, chunk));
+        index.putChunk(run, mayShareRun ? segments.getNewest().getStartAddress() : ChunkIndex.NO_MERGE);
+    }
+
+    private long appendChange(EntryType type, MessageLite payload) {
+        appendCheckpointAfterDamage();
+        return journal.appendEntry(type, shard, payload);
+    }
+
+    /**
+     * Appends a checkpoint once in each segment, and twice after a change that {@code needsCheckpoint} because no later
+     * entry implies it.
+     */
+    private void finishChange(boolean needsCheckpoint) {
+        if (needsCheckpoint
+                || journal.getEndAddress() >= checkpointCopyAddress
+                || checkpointAddress < segments.getNewest().getStartAddress()) {
+            LogCheckpoint checkpoint = LogCheckpoint.newBuilder()
+                    .setLog(getSummary())
+                    .setCommittedPosition(committedPosition)
+                    .setMetadata(metadata)
+                    .build();
+            boolean isCopy = !needsCheckpoint && journal.getEndAddress() >= checkpointCopyAddress;
+            checkpointAddress = journal.appendEntry(EntryType.CHECKPOINT, shard, checkpoint);
+            checkpointCopyAddress = isCopy ? Long.MAX_VALUE : checkpointAddress + CHECKPOINT_COPY_DISTANCE_BYTES;
+            checkpointedDamageCount = context.damage().getCount();
+            inexact = false;
+        }
+    }
+
+    /** The boundaries inside a damaged run are unknown, so any position there passes. */
+    private void checkBoundary(long position) {
         checkArgument(
-                index.getPositionBefore(chunkCount) == position,
-                "position=%s is not a chunk boundary at or after basePosition=%s",
-                position,
-                getBase().getPosition());
-        return chunkCount;
+                index.getPositionBefore(index.countRunsThrough(position)) == position
+                        || read(position, position + 1, 1).stream()
+                                .allMatch(chunk -> chunk.getFirstPosition() == position + 1),
+                "position=%s is not a chunk boundary",
+                position);
     }
 }

@@ -14,17 +14,29 @@ final class LogArchive {
 
     private LogArchive() {}
 
-    static void writeArchive(Disk disk, int shard, ShardLog log, long afterPosition) {
+    /** Writes one file for each range of readable chunks after {@code afterPosition}. */
+    static void writeArchives(Disk disk, int shard, ShardLog log, long afterPosition) {
+        for (long position = afterPosition; position < log.getEnd().getPosition(); ) {
+            List<LogChunk> firstPage = log.read(position, Long.MAX_VALUE, PAGE_BYTES);
+            position = firstPage.isEmpty()
+                    ? log.findDamage(position).orElseThrow().endPosition()
+                    : writeArchive(disk, shard, log, firstPage);
+        }
+    }
+
+    /** Writes {@code firstPage} and the readable chunks that follow it, and returns their last position. */
+    private static long writeArchive(Disk disk, int shard, ShardLog log, List<LogChunk> firstPage) {
+        long afterPosition = firstPage.getFirst().getFirstPosition() - 1;
         LogPoint base = Protos.createPoint(log.getEpochAt(afterPosition), afterPosition);
-        LogPoint end = log.getEnd();
-        SegmentHeader header = new SegmentHeader(1, 0, 0, List.of(ShardCheckpoint.createEmpty(shard, base)));
-        String fileName = chooseFileName(disk, shard, afterPosition, end);
-        String temporaryName = fileName + SegmentWriter.TEMPORARY_SUFFIX;
+        LogPoint end = base;
+        SegmentHeader header = SegmentHeader.create(1, 0, 0, List.of(ShardCheckpoint.createEmpty(shard, base)));
+        String temporaryName = "archive.log" + SegmentWriter.TEMPORARY_SUFFIX;
         try (DiskFile file = disk.openFile(temporaryName)) {
             file.write(0, header.encode());
             long offset = header.getSize();
-            for (long position = afterPosition; position < end.getPosition(); ) {
-                List<LogChunk> chunks = log.read(position, end.getPosition(), PAGE_BYTES);
+            for (List<LogChunk> chunks = firstPage;
+                    !chunks.isEmpty();
+                    chunks = log.read(end.getPosition(), Long.MAX_VALUE, PAGE_BYTES)) {
                 ByteBuffer page = ByteBuffer.allocate(
                         chunks.stream().mapToInt(Entry::computeSize).sum());
                 for (LogChunk chunk : chunks) {
@@ -32,12 +44,14 @@ final class LogArchive {
                 }
                 file.write(offset, page.flip());
                 offset += page.capacity();
-                position = Protos.getLastPosition(chunks.getLast());
+                end = Protos.createPoint(chunks.getLast().getEpoch(), Protos.getLastPosition(chunks.getLast()));
             }
+            SegmentWriter.writeZeros(file, offset, offset + SegmentWriter.RESERVE_BYTES);
             file.sync();
         }
-        disk.renameFile(temporaryName, fileName);
+        disk.renameFile(temporaryName, chooseFileName(disk, shard, afterPosition, end));
         disk.syncDirectory();
+        return end.getPosition();
     }
 
     /** An earlier archive of the same range may hold bodies that this one lacks, so none is ever replaced. */

@@ -1,5 +1,8 @@
 package dev.payoutdb.storage.log;
 
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * The logs of one or more shards, in one checksummed, segmented, group-committed journal. It is used on one event loop.
  * Every change is visible at once. After a crash, the store holds a prefix of the changes, which includes all that a
@@ -18,8 +21,32 @@ public interface LogStore extends AutoCloseable {
     /** Returns the size of the journal's segments. */
     long getSizeBytes();
 
-    /** Returns the number of chunks that all logs retain. Each takes up to 30 bytes of heap. */
-    long getChunkCount();
+    /** Returns the free space of the journal's disk, with a system call. */
+    long getUsableBytes();
+
+    /** Returns the number of elements in the indexes of all logs. Each takes about 40 bytes of heap. */
+    long getIndexEntryCount();
+
+    /** The result of {@link #verifyNext}. After a complete pass, the next step begins a new one. */
+    record VerificationStep(long byteCount, boolean passComplete) {}
+
+    /**
+     * Verifies about {@code maxBytes} of the files on another thread, marks the unreadable chunks as damaged, and runs
+     * {@code onDone} on the loop unless the store is closed. The next call must wait for that.
+     */
+    void verifyNext(int maxBytes, Consumer<VerificationStep> onDone);
+
+    /** Returns the names of the files in which damage was found that is not yet repaired. */
+    List<String> getDamagedFiles();
+
+    /** Returns how many damaged ranges were found since the store was opened. */
+    long getDamageCount();
+
+    /**
+     * Accepts the present state of every log as exact, and overwrites the invalid bytes of the damaged files if every
+     * damaged chunk has been replaced or removed.
+     */
+    void completeRepair();
 
     /** Fsyncs all changes, blocking, and closes the files. */
     @Override

@@ -3,17 +3,29 @@ package dev.payoutdb.storage.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.runtime.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file of the journal. An <em>address</em> is an offset into the concatenation of the segments. Addresses exist in
  * memory only, and are assigned again at each open.
  */
 final class Segment {
-    private static final Pattern FILE_NAME_PATTERN = Pattern.compile("journal-[0-9]{12}\\.log");
+    private static final Pattern FILE_NAME_PATTERN = Pattern.compile("journal-([0-9]{12})\\.log");
+    private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+    private static final int BLOCK_BYTES = 4 << 10;
+    private static final int FILLER_BYTES = 1 << 20;
+
+    /** Stands for a byte that is lost. Zeros would complete an entry that ends with zeros. */
+    static final byte UNREADABLE_BYTE = -1;
 
     private final SegmentHeader header;
     private final long startAddress;
@@ -28,8 +40,10 @@ final class Segment {
         this.startAddress = startAddress;
     }
 
-    static boolean isSegmentName(String fileName) {
-        return FILE_NAME_PATTERN.matcher(fileName).matches();
+    /** Returns the sequence in {@code fileName}, or nothing if that is not the name of a segment. */
+    static OptionalLong parseSequence(String fileName) {
+        Matcher matcher = FILE_NAME_PATTERN.matcher(fileName);
+        return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 
     static String formatFileName(long sequence) {
@@ -50,6 +64,10 @@ final class Segment {
 
     DiskFile getFile() {
         return requireNonNull(file, "The segment's file is not open");
+    }
+
+    boolean isOpen() {
+        return file != null;
     }
 
     void setFile(DiskFile file) {
@@ -84,17 +102,56 @@ final class Segment {
         return liveBytes == 0 && lastReleaseAddress <= durableAddress;
     }
 
-    /** Decodes the entry at {@code address}, which is at {@code start} in {@code source}, and which must be valid. */
-    Entry decodeEntry(ByteBuffer source, int start, long address) {
-        Entry entry = Entry.decode(source, start, header.salt(), address - startAddress);
-        if (entry == null) {
-            throw createCorruptionError(address - startAddress);
+    /**
+     * Fills the remainder of {@code target} from {@code offset}. Blocks that the disk cannot read become
+     * {@link #UNREADABLE_BYTE}s, and bytes beyond the end of the file zeros. Returns the end of the last unreadable block, or 0.
+     */
+    long readBytes(long offset, ByteBuffer target) {
+        int start = target.position();
+        try {
+            getFile().read(offset, target);
+            return 0;
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read file={} from offset={}: {}", getFileName(), offset, String.valueOf(e.getCause()));
+            return readBlocks(offset, target.position(start));
         }
-        return entry;
     }
 
-    CorruptLogException createCorruptionError(long offset) {
-        return new CorruptLogException(
-                "file=%s has an invalid entry at offset=%d, which was fsynced".formatted(getFileName(), offset));
+    private long readBlocks(long startOffset, ByteBuffer target) {
+        long fileSize = getFile().getSize();
+        long failedEndOffset = 0;
+        for (long offset = startOffset; target.hasRemaining(); ) {
+            byte[] block = new byte[(int) Math.min(target.remaining(), BLOCK_BYTES - offset % BLOCK_BYTES)];
+            try {
+                if (offset < fileSize) {
+                    getFile().read(offset, ByteBuffer.wrap(block, 0, (int) Math.min(block.length, fileSize - offset)));
+                }
+            } catch (UncheckedIOException _) {
+                Arrays.fill(block, UNREADABLE_BYTE);
+                failedEndOffset = offset + block.length;
+            }
+            target.put(block);
+            offset += block.length;
+        }
+        return failedEndOffset;
+    }
+
+    ByteBuffer encodeMarker(long offset, EntryType type) {
+        ByteBuffer marker = ByteBuffer.allocate(Entry.HEADER_BYTES);
+        Entry.encodeMarker(marker, header.salt(), offset, type);
+        return marker.flip();
+    }
+
+    void writeMarker(long offset, EntryType type) {
+        getFile().write(offset, encodeMarker(offset, type));
+    }
+
+    /** Overwrites {@code [startOffset, endOffset)}, which held whole entries, with fillers. */
+    void writeFillers(long startOffset, long endOffset) {
+        for (long offset = startOffset; offset < endOffset; ) {
+            int size = endOffset - offset < 2L * FILLER_BYTES ? (int) (endOffset - offset) : FILLER_BYTES;
+            getFile().write(offset, Entry.encodeFiller(header.salt(), offset, size));
+            offset += size;
+        }
     }
 }

@@ -1,59 +1,92 @@
 package dev.payoutdb.storage.log;
 
-import dev.payoutdb.core.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a segment's file sequentially, through a window, at open. */
+/** Reads a segment's file sequentially, through a window. It finds the valid entries that follow invalid bytes. */
 final class SegmentScanner {
     private static final int WINDOW_BYTES = 1 << 20;
 
-    private final DiskFile file;
+    /** Receives the contents of a range, in order. */
+    interface Visitor {
+        default void visitEntry(Entry entry, long offset) {}
+
+        /** Is called for {@code [startOffset, endOffset)}, in which no valid entry starts. */
+        void visitInvalidBytes(long startOffset, long endOffset);
+    }
+
+    private final Segment segment;
     private final long salt;
-    private final long fileSize;
+    private final long limit;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowOffset;
+    private long unreadableEndOffset;
 
-    SegmentScanner(Segment segment) {
-        file = segment.getFile();
+    /** Creates a scanner for the entries that end at or before the offset {@code limit}. */
+    SegmentScanner(Segment segment, long limit) {
+        this.segment = segment;
+        this.limit = limit;
         salt = segment.getHeader().salt();
-        fileSize = file.getSize();
+    }
+
+    /** Visits all that starts in {@code [startOffset, stopOffset)}, and returns the offset at which it ends. */
+    long scanRange(long startOffset, long stopOffset, Visitor visitor) {
+        long offset = startOffset;
+        while (offset < Math.min(stopOffset, limit)) {
+            Entry entry = readEntry(offset);
+            long nextOffset = entry == null ? findEntry(offset + 1) : offset + entry.getSize();
+            if (entry == null) {
+                visitor.visitInvalidBytes(offset, nextOffset);
+            } else {
+                visitor.visitEntry(entry, offset);
+            }
+            offset = nextOffset;
+        }
+        return offset;
     }
 
     /** Returns the entry at {@code offset}, valid until the next call, or null if there is no valid one. */
     @Nullable
     Entry readEntry(long offset) {
-        if (!loadWindow(offset, Entry.HEADER_BYTES)) {
-            return null;
-        }
-        int size = Entry.peekSize(window, (int) (offset - windowOffset));
-        if (size < 0 || !loadWindow(offset, size)) {
+        int size = peekSize(offset);
+        if (size < 0 || !Entry.hasKnownType(window, (int) (offset - windowOffset)) || !loadWindow(offset, size)) {
             return null;
         }
         return Entry.decode(window, (int) (offset - windowOffset), salt, offset);
     }
 
-    /** Returns whether a write began after {@code offset}, which proves that the byte there had been fsynced. */
-    boolean hasWriteAfter(long offset) {
-        for (long candidate = offset + 1; loadWindow(candidate, Entry.HEADER_BYTES); candidate++) {
-            if (Entry.isWriteStart(window, (int) (candidate - windowOffset), salt, candidate)) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns the unverified size of the entry at {@code offset}, or -1 if it has no possible one. */
+    int peekSize(long offset) {
+        return loadWindow(offset, Entry.HEADER_BYTES) ? Entry.peekSize(window, (int) (offset - windowOffset)) : -1;
     }
 
-    /** Makes the window cover {@code size} bytes from {@code offset}, and returns false if the file ends first. */
+    /** Returns the offset of the first valid entry at or after {@code startOffset}, or the limit. */
+    long findEntry(long startOffset) {
+        for (long offset = startOffset; offset < limit; offset++) {
+            if (readEntry(offset) != null) {
+                return offset;
+            }
+        }
+        return limit;
+    }
+
+    /** Returns whether the disk failed to read a byte at or after {@code offset}. */
+    boolean hasReadFailedAfter(long offset) {
+        return unreadableEndOffset > offset;
+    }
+
+    /** Makes the window cover {@code size} bytes from {@code offset}, and returns false if they exceed the limit. */
     private boolean loadWindow(long offset, int size) {
-        if (offset + size > fileSize) {
+        if (offset + size > limit) {
             return false;
         }
         if (offset < windowOffset || offset + size > windowOffset + window.limit()) {
-            int windowBytes = (int) Math.min(Math.max(size, WINDOW_BYTES), fileSize - offset);
+            int windowBytes = (int) Math.min(Math.max(size, WINDOW_BYTES), limit - offset);
             if (window.capacity() < windowBytes) {
                 window = ByteBuffer.allocate(windowBytes);
             }
-            file.read(offset, window.clear().limit(windowBytes));
+            long failedEndOffset = segment.readBytes(offset, window.clear().limit(windowBytes));
+            unreadableEndOffset = Math.max(unreadableEndOffset, failedEndOffset);
             windowOffset = offset;
         }
         return true;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.runtime.Disk;
 import dev.payoutdb.core.runtime.EventLoop;
+import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -13,7 +14,7 @@ final class SegmentSet {
     private final EventLoop loop;
     private final NavigableMap<Long, Segment> segmentsByAddress = new TreeMap<>();
     private long liveBytes;
-    private long liveEntryCount;
+    private long liveRunCount;
     private long durableAddress;
     private boolean deleting;
     /** Written under this object's monitor, which keeps a background deletion from outliving {@link #close}. */
@@ -26,6 +27,10 @@ final class SegmentSet {
 
     void addSegment(Segment segment) {
         segmentsByAddress.put(segment.getStartAddress(), segment);
+    }
+
+    Collection<Segment> getAll() {
+        return segmentsByAddress.values();
     }
 
     Segment getOldest() {
@@ -60,20 +65,34 @@ final class SegmentSet {
         return liveBytes;
     }
 
-    long getLiveEntryCount() {
-        return liveEntryCount;
+    long getLiveRunCount() {
+        return liveRunCount;
     }
 
-    void retainEntry(long address, int size) {
-        getSegmentAt(address).retainBytes(size);
-        liveBytes += size;
-        liveEntryCount++;
+    void retainRun(ChunkRun run) {
+        getSegmentAt(run.address()).retainBytes(run.size());
+        liveBytes += run.size();
+        liveRunCount++;
     }
 
-    void releaseEntry(long address, int size, long changeEndAddress) {
-        getSegmentAt(address).releaseBytes(size, changeEndAddress);
-        liveBytes -= size;
-        liveEntryCount--;
+    void releaseRun(ChunkRun run, long changeEndAddress) {
+        getSegmentAt(run.address()).releaseBytes(run.size(), changeEndAddress);
+        liveBytes -= run.size();
+        liveRunCount--;
+    }
+
+    /** Runs {@code fileOperation} on the calling thread unless the set is closed, and delays a close until it ends. */
+    synchronized void runIfOpen(Runnable fileOperation) {
+        if (!closed) {
+            fileOperation.run();
+        }
+    }
+
+    /** Like {@link #runIfOpen(Runnable)}, but also does nothing if {@code segment} has been deleted. */
+    synchronized void runIfOpen(Segment segment, Runnable fileOperation) {
+        if (segment.isOpen()) {
+            fileOperation.run();
+        }
     }
 
     /** Deletes obsolete segments in the background, oldest first and one at a time, so that no crash leaves a hole. */

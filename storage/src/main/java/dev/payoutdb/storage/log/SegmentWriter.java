@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     static final String TEMPORARY_SUFFIX = ".tmp";
 
+    /** A segment's durable size always exceeds the end of its entries by this much, so a shorter file was truncated. */
+    static final int RESERVE_BYTES = Entry.HEADER_BYTES;
+
+    /** How far the file is extended, without writing zeros, beyond a large group. */
+    private static final int SPARSE_EXTENSION_BYTES = 4 << 20;
+
     /** An fdatasync within the file's size needs no file system journal commit. See journal/log-storage.md. */
     private static final int PREALLOCATION_BYTES = 256 << 10;
 
@@ -23,26 +29,42 @@ final class SegmentWriter {
     private final long segmentBytes;
     private final Queue<WriteGroup> queue = new ConcurrentLinkedQueue<>();
     private Segment segment;
+    private long fileSize;
+    /** The end of the bytes that have been written, as entries or as zeros. */
     private long allocatedBytes;
+
     private @Nullable RuntimeException failure;
 
     SegmentWriter(Disk disk, long segmentBytes, Segment lastSegment) {
         this.disk = disk;
         this.segmentBytes = segmentBytes;
         this.segment = lastSegment;
-        this.allocatedBytes = lastSegment.getFile().getSize();
+        this.fileSize = lastSegment.getFile().getSize();
+        this.allocatedBytes = fileSize;
     }
 
-    /** Durably creates the file of {@code segment}, with its header. */
-    static void createFile(Disk disk, Segment segment) {
-        String temporaryName = segment.getFileName() + TEMPORARY_SUFFIX;
-        try (DiskFile file = disk.openFile(temporaryName)) {
-            file.write(0, segment.getHeader().encode());
+    /** Durably creates the file of the segment with {@code header}. */
+    static void createFile(Disk disk, SegmentHeader header) {
+        String fileName = Segment.formatFileName(header.sequence());
+        try (DiskFile file = disk.openFile(fileName + TEMPORARY_SUFFIX)) {
+            file.write(0, header.encode());
+            writeZeros(file, header.getSize(), header.getSize() + (long) RESERVE_BYTES);
             file.sync();
         }
-        disk.renameFile(temporaryName, segment.getFileName());
+        disk.renameFile(fileName + TEMPORARY_SUFFIX, fileName);
         disk.syncDirectory();
-        segment.setFile(disk.openFile(segment.getFileName()));
+    }
+
+    /** Without this marker, the loss of the newest file would look like a shorter, intact journal. */
+    static void writeEndMarker(Segment segment, SegmentHeader nextHeader) {
+        segment.writeMarker(nextHeader.previousLength(), EntryType.SEGMENT_END);
+        segment.getFile().sync();
+    }
+
+    static void writeZeros(DiskFile file, long startOffset, long endOffset) {
+        for (long offset = startOffset; offset < endOffset; offset += PREALLOCATION_BYTES) {
+            file.write(offset, ZEROS.slice(0, (int) Math.min(endOffset - offset, PREALLOCATION_BYTES)));
+        }
     }
 
     /** Queues {@code group} without blocking. */
@@ -70,30 +92,38 @@ final class SegmentWriter {
 
     private void writeGroup(WriteGroup group) {
         DiskFile file = segment.getFile();
-        file.write(group.address() - segment.getStartAddress(), group.bytes().duplicate());
         long endOffset = group.getEndAddress() - segment.getStartAddress();
-        if (endOffset > allocatedBytes) {
-            // Large groups would use up the zeros too soon to repay writing them.
-            int zeroCount = group.bytes().limit() > PREALLOCATION_BYTES / 8
-                    ? 0
-                    : Math.clamp(segmentBytes - endOffset, 0, PREALLOCATION_BYTES);
-            if (zeroCount > 0) {
-                file.write(endOffset, ZEROS.slice(0, zeroCount));
-            }
-            allocatedBytes = endOffset + zeroCount;
+        boolean exceedsFile = endOffset + RESERVE_BYTES > fileSize;
+        extendFile(endOffset, group.bytes().limit());
+        if (exceedsFile) {
+            file.sync();
         }
+        file.write(group.address() - segment.getStartAddress(), group.bytes().duplicate());
         file.sync();
     }
 
+    /** Extends the file well before the entries reach its end, so that the extension rarely needs an fsync of its own. */
+    private void extendFile(long endOffset, int groupBytes) {
+        // Large groups would use up the zeros too soon to repay writing them.
+        boolean isSparse = groupBytes > PREALLOCATION_BYTES / 8;
+        long extensionBytes = Math.min(segmentBytes, isSparse ? SPARSE_EXTENSION_BYTES : PREALLOCATION_BYTES);
+        long targetSize = endOffset + RESERVE_BYTES + extensionBytes;
+        allocatedBytes = Math.max(allocatedBytes, endOffset);
+        if ((isSparse ? fileSize : allocatedBytes) < targetSize - extensionBytes / 2) {
+            writeZeros(segment.getFile(), isSparse ? targetSize - 1 : allocatedBytes, targetSize);
+            allocatedBytes = isSparse ? allocatedBytes : targetSize;
+            fileSize = Math.max(fileSize, targetSize);
+        }
+    }
+
     private void switchSegment(Segment next) {
-        createFile(disk, next);
-        // Without this marker, the loss of the newest file would look like a shorter, intact journal.
-        long endOffset = next.getHeader().previousLength();
-        ByteBuffer marker = ByteBuffer.allocate(Entry.HEADER_BYTES);
-        Entry.encodeMarker(marker, segment.getHeader().salt(), endOffset, EntryType.SEGMENT_END);
-        segment.getFile().write(endOffset, marker.flip());
-        segment.getFile().sync();
+        createFile(disk, next.getHeader());
+        next.setFile(disk.openFile(next.getFileName()));
+        writeEndMarker(segment, next.getHeader());
+        // The unused zeros are freed without an fsync, because a crash may keep them.
+        segment.getFile().truncate(next.getHeader().previousLength() + Entry.HEADER_BYTES);
         segment = next;
-        allocatedBytes = 0;
+        fileSize = next.getFile().getSize();
+        allocatedBytes = fileSize;
     }
 }

@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import java.util.List;
+import java.util.Optional;
 
 /** The chunks of one shard in {@code (base, end]}. Every position argument is a chunk boundary unless stated. */
 public interface ShardLog {
@@ -19,19 +20,37 @@ public interface ShardLog {
     /** Returns the epoch of the record at any {@code position} from the base to the end, both included. */
     long getEpochAt(long position);
 
-    /** Returns whether the chunk that holds any retained {@code position} has {@code bodies_missing}. */
+    /** Returns whether the chunk that holds any retained {@code position} has {@code bodies_missing}, or is damaged. */
     boolean areBodiesMissing(long position);
+
+    /** The positions {@code (afterPosition, endPosition]}, whose epochs are known and whose chunks are unreadable. */
+    record DamagedRange(long afterPosition, long endPosition) {}
+
+    /** Returns whether any retained chunk is known to be unreadable. */
+    boolean hasDamage();
+
+    /** Returns whether the chunk that holds any retained {@code position} is known to be unreadable. */
+    boolean isDamagedAt(long position);
+
+    /** Returns the first known damage after any {@code afterPosition}. It searches linearly if the log has damage. */
+    Optional<DamagedRange> findDamage(long afterPosition);
+
+    /**
+     * Returns whether the journal had unreadable entries at its open that may have been the newest changes of this log.
+     * The log then has a state that it had earlier. The next change makes that state the exact one.
+     */
+    boolean mayHaveLostChanges();
 
     /** Appends {@code chunk}, which must start at the end position + 1 and must not lower the epoch. */
     void append(LogChunk chunk);
 
-    /** Replaces the retained chunk of the same epoch and first position with {@code chunk}, which has its bodies. */
-    void restoreBodies(LogChunk chunk);
+    /** Replaces the retained or damaged chunk of the same epoch and positions. {@code chunk} must not lack bodies that it has. */
+    void replaceChunk(LogChunk chunk);
 
     /**
      * Reads the consecutive chunks that hold the positions {@code (afterPosition, endPosition]}, neither of which has to
-     * be a boundary. It stops after the chunk that reaches {@code maxBytes}. {@code afterPosition} must be at least the
-     * base.
+     * be a boundary. It stops after the chunk that reaches {@code maxBytes}, or earlier in a sparse store, and before a
+     * damaged chunk. Only damage makes it return nothing of a retained range. {@code afterPosition} must be at least the base.
      */
     List<LogChunk> read(long afterPosition, long endPosition, int maxBytes);
 

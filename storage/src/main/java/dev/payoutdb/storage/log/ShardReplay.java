@@ -2,99 +2,240 @@ package dev.payoutdb.storage.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogCheckpoint;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
-import dev.payoutdb.storage.log.ChunkIndex.Location;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import dev.payoutdb.core.proto.LogSummary;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds one shard from the oldest segment's checkpoint and the entries after it. The chunks that the checkpoint
- * covers were in deleted segments, so later entries must remove or replace every one of them.
+ * Rebuilds one log from a segment's checkpoint and the entries after it.
+ *
+ * <p>An unreadable entry may have been any change of any log. After one, the replay is <em>inexact</em> until the log's
+ * next checkpoint, and accepts only what an (epoch, position) proves. So the result always has a shape that the log, or
+ * a prefix of it, once had. Positions without a readable chunk become damaged runs.
  */
 final class ShardReplay {
+    private static final long UNKNOWN_EPOCH = -1;
+
     private final int shard;
-    /** Replacements of chunks between {@link #base} and the base of {@link #index}, by first position. */
-    private final NavigableMap<Long, Location> movedChunks = new TreeMap<>();
+    /** The replacements of an inexact replay whose records the index did not have. */
+    private final List<ChunkRun> unmatchedChunks = new ArrayList<>();
 
     private ChunkIndex index;
-    private LogPoint base;
     private long committedPosition;
     private ByteString metadata;
+    private boolean inexact;
+    private boolean hasUnknownEpochs;
 
-    ShardReplay(ShardCheckpoint checkpoint) {
+    /** The records after this position are not known to continue those up to it, because a truncation may be lost. */
+    private long provenPosition = Long.MAX_VALUE;
+
+    /**
+     * Starts at {@code checkpoint}. Without {@code storedIndex}, the chunks that it covers were in deleted segments, and
+     * count as damaged until later entries remove or replace them.
+     */
+    ShardReplay(ShardCheckpoint checkpoint, @Nullable ChunkIndex storedIndex) {
         shard = checkpoint.shard();
-        index = new ChunkIndex(checkpoint.end());
-        base = checkpoint.base();
         committedPosition = checkpoint.committedPosition();
         metadata = checkpoint.metadata();
+        index = storedIndex == null ? new ChunkIndex(checkpoint.base()) : storedIndex;
+        if (index.getEndPosition() < checkpoint.end().getPosition()) {
+            hasUnknownEpochs = true;
+            extendWithDamage(index, UNKNOWN_EPOCH, checkpoint.end().getPosition());
+            recordEpoch(checkpoint.end());
+        }
     }
 
-    void applyEntry(Entry entry, long address) {
+    /** Notes that entries are missing at this point. */
+    void skipEntries() {
+        inexact = true;
+    }
+
+    /** Ends an inexact replay if a later segment's {@code checkpoint} determines the epoch of every position. */
+    void applyHeader(ShardCheckpoint checkpoint) {
+        LogPoint base = checkpoint.base();
+        LogPoint end = checkpoint.end();
+        if (inexact && isProven(base) && isProven(end)) {
+            index.truncateAfter(end.getPosition());
+            index.trimThrough(base);
+            resumeExactly(checkpoint.committedPosition(), checkpoint.metadata());
+        } else if (inexact && base.getEpoch() == end.getEpoch()) {
+            ChunkIndex shape = new ChunkIndex(base);
+            extendWithDamage(shape, end.getEpoch(), end.getPosition());
+            conformTo(shape.getSummary());
+            resumeExactly(checkpoint.committedPosition(), checkpoint.metadata());
+        }
+    }
+
+    void applyEntry(Entry entry, long address, long mergeAddress) {
         switch (entry.type()) {
-            case APPEND -> index.append(Location.describeChunk(entry.parsePayload(LogChunk.parser()), address));
-            case REPLACE -> replaceChunk(Location.describeChunk(entry.parsePayload(LogChunk.parser()), address));
-            case TRUNCATE -> truncateAfter(entry.parsePayload(LogPoint.parser()));
-            case TRIM -> trimThrough(entry.parsePayload(LogPoint.parser()));
-            case RESET -> {
-                base = entry.parsePayload(LogPoint.parser());
-                index = new ChunkIndex(base);
-                movedChunks.clear();
-                committedPosition = 0;
+            case APPEND ->
+                appendChunk(ChunkRun.describeChunk(entry.parsePayload(LogChunk.parser()), address), mergeAddress);
+            case REPLACE -> {
+                ChunkRun chunk = ChunkRun.describeChunk(entry.parsePayload(LogChunk.parser()), address);
+                if (!inexact || index.containsRecord(chunk.epoch(), chunk.lastPosition())) {
+                    index.putChunk(chunk, mergeAddress);
+                } else {
+                    unmatchedChunks.add(chunk);
+                }
             }
-            case COMMIT ->
-                committedPosition = entry.parsePayload(LogPoint.parser()).getPosition();
+            case TRUNCATE, TRIM, COMMIT -> applyPoint(entry.type(), entry.parsePayload(LogPoint.parser()));
+            case RESET -> resetTo(entry.parsePayload(LogPoint.parser()));
             case METADATA -> metadata = entry.parsePayload(BytesValue.parser()).getValue();
-            case WRITE_START, SEGMENT_END ->
+            case CHECKPOINT -> {
+                LogCheckpoint checkpoint = entry.parsePayload(LogCheckpoint.parser());
+                // An earlier open may have been inexact, and have continued from another state than this replay has.
+                if (inexact || hasUnknownEpochs || !index.getSummary().equals(checkpoint.getLog())) {
+                    conformTo(checkpoint.getLog());
+                }
+                resumeExactly(checkpoint.getCommittedPosition(), checkpoint.getMetadata());
+            }
+            case WRITE_START, SEGMENT_END, FILLER ->
                 throw new IllegalArgumentException("type=%s has no shard".formatted(entry.type()));
         }
     }
 
-    ShardCheckpoint createCheckpoint() {
-        return new ShardCheckpoint(shard, base, index.getEnd(), committedPosition, metadata);
+    /** Ends the replay, and returns the log up to the first position whose epoch or predecessor is unknown. */
+    JournalShardLog createLog(JournalShardLog.Context context) {
+        long endPosition = index.getEndPosition();
+        index.truncateAfter(Math.min(provenPosition, endPosition));
+        if (hasUnknownEpochs) {
+            conformTo(inferSummary());
+        }
+        ShardCheckpoint checkpoint = new ShardCheckpoint(
+                shard, index.getBase(), index.getEnd(), Math.min(committedPosition, index.getEndPosition()), metadata);
+        return new JournalShardLog(context, checkpoint, index, inexact || index.getEndPosition() < endPosition);
     }
 
-    /** Returns the index of all retained chunks, and throws if one of them is in no segment. */
-    ChunkIndex buildIndex() {
-        if (base.getPosition() == index.getBase().getPosition()) {
-            return index;
+    private void appendChunk(ChunkRun chunk, long mergeAddress) {
+        if (inexact) {
+            alignEndWith(chunk);
+        } else {
+            index.checkFollowsEnd(chunk);
         }
-        ChunkIndex merged = new ChunkIndex(base);
-        for (Location chunk : movedChunks.values()) {
-            if (chunk.firstPosition() == merged.getEndPosition() + 1) {
-                merged.append(chunk);
+        index.putChunk(chunk, mergeAddress);
+    }
+
+    /** Two records of one epoch prove that all between them has that epoch, and that they share all before them. */
+    private void alignEndWith(ChunkRun chunk) {
+        long previousPosition = chunk.firstPosition() - 1;
+        if (previousPosition < index.getBase().getPosition()) {
+            resetTo(LogPoint.getDefaultInstance());
+        }
+        long keptPosition = Math.min(previousPosition, index.getEndPosition());
+        boolean continuesEpoch = index.getEpochAt(keptPosition) == chunk.epoch();
+        if (!continuesEpoch) {
+            keptPosition = index.getPositionBefore(index.countRunsThrough(keptPosition));
+            provenPosition = Math.min(provenPosition, keptPosition);
+            hasUnknownEpochs = true;
+        }
+        index.truncateAfter(keptPosition);
+        committedPosition = Math.min(committedPosition, keptPosition);
+        extendWithDamage(index, continuesEpoch ? chunk.epoch() : UNKNOWN_EPOCH, previousPosition);
+    }
+
+    private void applyPoint(EntryType type, LogPoint point) {
+        if (inexact && !isProven(point)) {
+            return;
+        }
+        switch (type) {
+            case TRUNCATE -> {
+                index.truncateAfter(point.getPosition());
+                recordEpoch(point);
+            }
+            case TRIM -> index.trimThrough(point);
+            default -> committedPosition = point.getPosition();
+        }
+    }
+
+    private boolean isProven(LogPoint point) {
+        return point.getPosition() <= provenPosition && index.containsRecord(point.getEpoch(), point.getPosition());
+    }
+
+    private void resetTo(LogPoint base) {
+        index = new ChunkIndex(base);
+        committedPosition = 0;
+        provenPosition = Long.MAX_VALUE;
+    }
+
+    private void resumeExactly(long committedPosition, ByteString metadata) {
+        this.committedPosition = committedPosition;
+        this.metadata = metadata;
+        provenPosition = Long.MAX_VALUE;
+        inexact = false;
+    }
+
+    private void recordEpoch(LogPoint point) {
+        if (index.containsRecord(UNKNOWN_EPOCH, point.getPosition())) {
+            index.putRun(ChunkRun.createDamaged(point.getEpoch(), point.getPosition(), point.getPosition()));
+        }
+    }
+
+    /** Summarizes the longest prefix in which every run of unknown epoch lies between two records of one epoch. */
+    private LogSummary inferSummary() {
+        LogSummary.Builder summary = LogSummary.newBuilder()
+                .setBase(index.getBase())
+                .setEndPosition(index.getBase().getPosition());
+        long epoch = index.getBase().getEpoch();
+        for (int i = 0; i < index.getRunCount(); i++) {
+            ChunkRun run = index.getRun(i);
+            if (run.epoch() == UNKNOWN_EPOCH) {
+                continue;
+            }
+            long nextPosition = summary.getEndPosition() + 1;
+            if (run.firstPosition() > nextPosition && run.epoch() != epoch) {
+                break;
+            }
+            if (run.epoch() != epoch || summary.getEpochStartsCount() == 0) {
+                summary.addEpochStarts(Protos.createPoint(run.epoch(), nextPosition));
+            }
+            epoch = run.epoch();
+            summary.setEndPosition(run.lastPosition());
+        }
+        return summary.build();
+    }
+
+    /** Gives the index the shape of {@code summary}, and keeps the readable chunks that belong to it. */
+    private void conformTo(LogSummary summary) {
+        ChunkIndex conformed = new ChunkIndex(summary.getBase());
+        List<LogPoint> starts = summary.getEpochStartsList();
+        for (int startIndex = 0; startIndex < starts.size(); startIndex++) {
+            long epoch = starts.get(startIndex).getEpoch();
+            long firstPosition = starts.get(startIndex).getPosition();
+            long lastPosition = startIndex + 1 < starts.size()
+                    ? starts.get(startIndex + 1).getPosition() - 1
+                    : summary.getEndPosition();
+            for (int i = index.countRunsThrough(firstPosition - 1);
+                    i < index.getRunCount() && index.getPositionBefore(i) < lastPosition;
+                    i++) {
+                ChunkRun run = index.getRun(i);
+                if (run.epoch() == epoch && !run.isDamaged()) {
+                    ChunkRun kept = run.slicePositions(
+                            Math.max(run.firstPosition(), firstPosition), Math.min(run.lastPosition(), lastPosition));
+                    extendWithDamage(conformed, epoch, kept.firstPosition() - 1);
+                    conformed.putRun(kept);
+                }
+            }
+            extendWithDamage(conformed, epoch, lastPosition);
+        }
+        for (ChunkRun chunk : unmatchedChunks) {
+            if (chunk.firstPosition() > summary.getBase().getPosition()
+                    && conformed.containsRecord(chunk.epoch(), chunk.lastPosition())) {
+                conformed.putRun(chunk);
             }
         }
-        if (merged.getEndPosition() != index.getBase().getPosition()) {
-            throw new CorruptLogException("A segment is missing: no file holds position=%d of shard=%d"
-                    .formatted(merged.getEndPosition() + 1, shard));
-        }
-        for (int i = 0; i < index.getChunkCount(); i++) {
-            merged.append(index.getLocation(i));
-        }
-        return merged;
+        unmatchedChunks.clear();
+        index = conformed;
+        hasUnknownEpochs = false;
     }
 
-    private void replaceChunk(Location chunk) {
-        if (chunk.firstPosition() > index.getBase().getPosition()) {
-            index.setLocation(index.findMatchingChunk(chunk), chunk);
-        } else {
-            movedChunks.put(chunk.firstPosition(), chunk);
+    private static void extendWithDamage(ChunkIndex target, long epoch, long lastPosition) {
+        if (target.getEndPosition() < lastPosition) {
+            target.putRun(ChunkRun.createDamaged(epoch, target.getEndPosition() + 1, lastPosition));
         }
-    }
-
-    private void truncateAfter(LogPoint end) {
-        if (end.getPosition() >= index.getBase().getPosition()) {
-            index.truncateAfter(end.getPosition());
-        } else {
-            index = new ChunkIndex(end);
-            movedChunks.tailMap(end.getPosition(), false).clear();
-        }
-    }
-
-    private void trimThrough(LogPoint newBase) {
-        base = newBase;
-        movedChunks.headMap(newBase.getPosition(), true).clear();
-        index.trimThrough(newBase.getPosition());
     }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,6 +21,7 @@ final class CrashingDisk implements Disk {
     private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
     private int operationsUntilFailure = -1;
     int readCount;
+    long readByteCount;
     int writeCount;
     int syncCount;
 
@@ -41,9 +43,20 @@ final class CrashingDisk implements Disk {
         durableFiles.putAll(files);
     }
 
+    /** Makes every read of the byte at {@code offset} fail, until that byte is written again. */
+    void failReadsAt(String name, int offset) {
+        files.get(name).unreadableOffset = offset;
+    }
+
     /** Returns the live content of a file. */
     byte[] getContent(String name) {
         return files.get(name).content;
+    }
+
+    List<String> listSegments() {
+        return listFiles().stream()
+                .filter(name -> Segment.parseSequence(name).isPresent())
+                .toList();
     }
 
     CrashingDisk copyDisk() {
@@ -95,6 +108,10 @@ final class CrashingDisk implements Disk {
     private final class MemoryFile implements DiskFile {
         private byte[] content = new byte[0];
         private byte[] durableContent = new byte[0];
+        /** As in Linux, a failed fsync clears these bits without storing the bytes. */
+        private final BitSet dirtyBytes = new BitSet();
+
+        private int unreadableOffset = -1;
 
         void losePower(Random random) {
             int shorterLength = Math.min(content.length, durableContent.length);
@@ -110,6 +127,7 @@ final class CrashingDisk implements Disk {
             }
             content = result;
             durableContent = result.clone();
+            dirtyBytes.clear();
         }
 
         @Override
@@ -124,16 +142,28 @@ final class CrashingDisk implements Disk {
             if (offset + source.remaining() > content.length) {
                 content = Arrays.copyOf(content, (int) offset + source.remaining());
             }
+            dirtyBytes.set((int) offset, (int) offset + source.remaining());
+            if (coversUnreadableByte(offset, source)) {
+                unreadableOffset = -1;
+            }
             source.get(content, (int) offset, source.remaining());
         }
 
         @Override
         public void read(long offset, ByteBuffer target) {
             readCount++;
+            readByteCount += target.remaining();
             if (offset + target.remaining() > content.length) {
                 throw new UncheckedIOException(new EOFException());
             }
+            if (coversUnreadableByte(offset, target)) {
+                throw new UncheckedIOException(new IOException("Injected read error"));
+            }
             target.put(content, (int) offset, target.remaining());
+        }
+
+        private boolean coversUnreadableByte(long offset, ByteBuffer buffer) {
+            return unreadableOffset >= offset && unreadableOffset < offset + buffer.remaining();
         }
 
         @Override
@@ -144,9 +174,12 @@ final class CrashingDisk implements Disk {
 
         @Override
         public void sync() {
+            BitSet syncedBytes = dirtyBytes.get(0, content.length);
+            dirtyBytes.clear();
             countOperation();
             syncCount++;
-            durableContent = content.clone();
+            durableContent = Arrays.copyOf(durableContent, content.length);
+            syncedBytes.stream().forEach(offset -> durableContent[offset] = content[offset]);
         }
 
         @Override

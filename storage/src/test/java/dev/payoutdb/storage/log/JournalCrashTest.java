@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares the journal with a model through random changes, disk failures, kills and power losses. */
 class JournalCrashTest {
     private static final int SHARD_COUNT = 3;
+    /** The later seeds use a sparse store. */
+    private static final int DENSE_SEED_COUNT = 300;
 
     private final CrashingDisk disk = new CrashingDisk();
     /** The state after each change since the last open. */
@@ -29,15 +31,17 @@ class JournalCrashTest {
     private ManualLoop loop;
     private JournalLogStore store;
     private int durableIndex;
+    private boolean sparse;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, 300);
+        return LongStream.range(0, 2 * DENSE_SEED_COUNT);
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void crashLeavesPrefixThatIncludesAllSyncedChanges(long seed) {
         random = new Random(Hashing.murmur3_128().hashLong(seed).asLong());
+        sparse = seed >= DENSE_SEED_COUNT;
         int segmentBytes = List.of(1, 200, 1_000, 8_000).get((int) (seed % 4));
         ShardModel empty = new ShardModel(LogPoint.getDefaultInstance(), List.of(), 0, ByteString.EMPTY);
         history.add(Collections.nCopies(SHARD_COUNT, empty));
@@ -67,7 +71,9 @@ class JournalCrashTest {
 
     private void openAndVerify(int segmentBytes) {
         loop = new ManualLoop(random);
-        store = JournalLogStore.open(disk, loop, segmentBytes);
+        store = sparse
+                ? JournalLogStore.openSparse(disk, loop, segmentBytes)
+                : JournalLogStore.open(disk, loop, segmentBytes);
         List<ShardModel> recovered = IntStream.range(0, SHARD_COUNT)
                 .mapToObj(shard -> ShardModel.readFrom(store.getLog(shard)))
                 .toList();
@@ -107,7 +113,10 @@ class JournalCrashTest {
             boolean insideNextChunk =
                     chunkCount < chunks.size() && chunks.get(chunkCount).getRecordCount() > 1;
             log.trimThrough(boundary.getPosition() + (insideNextChunk ? 1 : 0));
-            return model.withChunks(boundary, chunks.subList(chunkCount, chunks.size()));
+            while (sparse && !model.getBoundary(chunkCount).equals(log.getBase())) {
+                chunkCount--;
+            }
+            return model.withChunks(model.getBoundary(chunkCount), chunks.subList(chunkCount, chunks.size()));
         } else if (choice < 9 && boundary.getPosition() >= model.committedPosition()) {
             log.truncateAfter(boundary.getPosition());
             return model.withChunks(model.base(), chunks.subList(0, chunkCount));
@@ -127,7 +136,7 @@ class JournalCrashTest {
                     .setBodiesMissing(false)
                     .setBodies(ByteString.copyFromUtf8("bodies"))
                     .build();
-            log.restoreBodies(restored);
+            log.replaceChunk(restored);
             chunks.set(chunkCount, restored);
             return model.withChunks(model.base(), chunks);
         }

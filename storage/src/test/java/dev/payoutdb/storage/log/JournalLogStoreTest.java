@@ -3,6 +3,7 @@ package dev.payoutdb.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.LogChunk;
 import java.io.UncheckedIOException;
@@ -43,6 +44,7 @@ class JournalLogStoreTest {
     @Test
     void readsTailFromMemoryAndMergesFileReadsOfInterleavedChunks() {
         LogStore store = JournalLogStore.open(disk, loop, 64 << 20);
+        disk.readCount = 0;
         for (int i = 1; i <= 40_000; i++) {
             appendChunk(store.getLog(i % 4), 100);
             if (i % 1_000 == 0) {
@@ -84,7 +86,7 @@ class JournalLogStoreTest {
             syncStore(store);
         }
         assertThat(store.getSizeBytes()).isLessThan(10_000);
-        assertThat(disk.listFiles()).hasSizeLessThan(8);
+        assertThat(disk.listSegments()).hasSizeLessThan(8);
         disk.losePower(random);
         assertThat(ShardModel.readFrom(JournalLogStore.open(disk, loop, 1_000).getLog(7)))
                 .isEqualTo(expected);
@@ -118,10 +120,10 @@ class JournalLogStoreTest {
         }
         store.getLog(0).trimThrough(10);
         store.close();
-        assertThat(disk.listFiles()).hasSizeGreaterThan(5);
+        assertThat(disk.listSegments()).hasSizeGreaterThan(5);
         JournalLogStore.open(disk, loop, 300);
         loop.runUntilIdle();
-        assertThat(disk.listFiles()).hasSize(1);
+        assertThat(disk.listSegments()).hasSize(1);
     }
 
     @Test
@@ -155,62 +157,125 @@ class JournalLogStoreTest {
     }
 
     @Test
+    void storesLastWriteAgainAfterFailedFsync() {
+        LogStore store = JournalLogStore.open(disk, loop, 1 << 20);
+        appendChunk(store.getLog(0), 10);
+        syncStore(store);
+        appendChunk(store.getLog(0), 5_000);
+        disk.failAfter(1);
+        assertThatThrownBy(() -> syncStore(store)).isInstanceOf(UncheckedIOException.class);
+
+        ShardModel reopened =
+                ShardModel.readFrom(JournalLogStore.open(disk, loop, 1 << 20).getLog(0));
+        disk.losePower(random);
+
+        assertThat(reopened.chunks()).hasSize(2);
+        assertThat(ShardModel.readFrom(JournalLogStore.open(disk, loop, 1 << 20).getLog(0)))
+                .isEqualTo(reopened);
+    }
+
+    @Test
     void flippedBitIsReportedUnlessItIsInLastWriteOrUnusedBytes() {
-        ShardLog log = writeSegments();
-        ShardModel expected = ShardModel.readFrom(log);
+        ShardModel expected = ShardModel.readFrom(writeSegments());
         ShardModel withoutLastWrite =
                 expected.withChunks(expected.base(), expected.chunks().subList(0, 9));
         int lastWriteBytes =
                 Entry.HEADER_BYTES + Entry.computeSize(expected.chunks().getLast());
         int cutCount = 0;
-        for (String name : disk.listFiles()) {
+        for (String name : disk.listSegments()) {
             for (int offset = 0; offset < disk.getContent(name).length; offset++) {
                 CrashingDisk copy = disk.copyDisk();
                 copy.getContent(name)[offset] ^= (byte) (1 << random.nextInt(8));
-                try {
-                    ShardModel actual = ShardModel.readFrom(
-                            JournalLogStore.open(copy, loop, 300).getLog(0));
+                LogStore store = JournalLogStore.open(copy, loop, 300);
+                if (store.getDamageCount() > 0) {
+                    assertThat(store.getDamagedFiles()).containsExactly(name);
+                } else {
+                    ShardModel actual = ShardModel.readFrom(store.getLog(0));
                     assertThat(actual).as("file=%s offset=%d", name, offset).isIn(expected, withoutLastWrite);
                     cutCount += actual.equals(expected) ? 0 : 1;
-                } catch (CorruptLogException e) {
-                    assertThat(e).hasMessageContaining(name);
                 }
             }
         }
-        assertThat(cutCount).isEqualTo(lastWriteBytes);
+        assertThat(cutCount).isBetween(1, lastWriteBytes);
     }
 
     @Test
-    void readVerifiesChecksum() {
+    void readStopsBeforeDamagedChunkAndServesLaterOnes() {
         ShardLog log = writeSegments();
-        disk.getContent(disk.listFiles().getFirst())[100] ^= 1;
-        assertThatThrownBy(() -> log.read(0, 1, 1)).isInstanceOf(CorruptLogException.class);
+        List<LogChunk> chunks = log.read(0, 10, Integer.MAX_VALUE);
+        String name = disk.listSegments().getFirst();
+        disk.getContent(name)[
+                Bytes.indexOf(disk.getContent(name), chunks.get(1).getEvidence().toByteArray())] ^= 1;
+
+        assertThat(log.read(0, 10, Integer.MAX_VALUE)).isEqualTo(chunks.subList(0, 1));
+        assertThat(log.findDamage(0)).contains(new ShardLog.DamagedRange(1, 2));
+        assertThat(log.read(2, 10, Integer.MAX_VALUE)).isEqualTo(chunks.subList(2, 10));
+        log.archiveAfter(0);
+        assertThat(disk.listFiles()).contains("archive-s0-e1-p1-1.1.log", "archive-s0-e1-p3-10.1.log");
     }
 
     @Test
     void reportsAnyMissingSegment() {
         writeSegments();
-        assertThat(disk.listFiles()).hasSize(3);
-        for (String name : disk.listFiles()) {
+        assertThat(disk.listSegments()).hasSizeGreaterThanOrEqualTo(3);
+        for (String name : disk.listSegments()) {
             CrashingDisk copy = disk.copyDisk();
             copy.deleteFile(name);
-            assertThatThrownBy(() -> JournalLogStore.open(copy, loop, 300))
-                    .isInstanceOf(CorruptLogException.class)
-                    .hasMessageContaining("missing");
+            assertThat(JournalLogStore.open(copy, loop, 300).getDamagedFiles()).containsExactly(name);
         }
+    }
+
+    @Test
+    void reportsTruncationAtEveryOffsetAlsoAfterAnotherRestart() {
+        ShardModel expected = ShardModel.readFrom(writeSegments());
+        for (String name : disk.listSegments()) {
+            for (int size = 0; size < disk.getContent(name).length; size++) {
+                CrashingDisk copy = disk.copyDisk();
+                copy.openFile(name).truncate(size);
+                JournalLogStore.open(copy, loop, 300).close();
+                LogStore store = JournalLogStore.open(copy, loop, 300);
+                ShardLog log = store.getLog(0);
+                if (!ShardModel.readFrom(log).equals(expected)) {
+                    assertThat(store.getDamagedFiles()).as("size=%d", size).containsExactly(name);
+                    assertThat(log.hasDamage() || log.mayHaveLostChanges()).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void sparseStoreKeepsFewIndexEntriesAndReopensWithoutReadingOldSegments() {
+        LogStore store = JournalLogStore.openSparse(disk, loop, 32 << 10);
+        for (int i = 1; i <= 100_000; i++) {
+            appendChunk(store.getLog(i % 4), 20);
+            if (i % 500 == 0) {
+                syncStore(store);
+            }
+        }
+        ShardModel expected = ShardModel.readFrom(store.getLog(1));
+        assertThat(expected.chunks()).hasSize(25_000);
+        assertThat(store.getIndexEntryCount()).isLessThan(2_000);
+        disk.losePower(random);
+        disk.readByteCount = 0;
+
+        LogStore reopened = JournalLogStore.openSparse(disk, loop, 32 << 10);
+
+        assertThat(disk.readByteCount).isLessThan(store.getSizeBytes() / 4);
+        assertThat(reopened.getIndexEntryCount()).isLessThan(2_000);
+        assertThat(ShardModel.readFrom(reopened.getLog(1))).isEqualTo(expected);
     }
 
     @Test
     void distinguishesNewerFormatFromCorruption() {
         writeSegments();
-        ByteBuffer content = ByteBuffer.wrap(disk.getContent(disk.listFiles().getLast()));
-        content.putInt(8, 2);
+        ByteBuffer content = ByteBuffer.wrap(disk.getContent(disk.listSegments().getLast()));
+        content.putInt(8, 3);
         CRC32C checksum = new CRC32C();
         checksum.update(content.array(), 0, 16);
         content.putInt(16, (int) checksum.getValue());
         assertThatThrownBy(() -> JournalLogStore.open(disk, loop, 300))
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("formatVersion=2");
+                .hasMessageContaining("has formatVersion=3");
     }
 
     @Test
@@ -245,8 +310,8 @@ class JournalLogStoreTest {
                 () -> log.append(ShardModel.createChunk(2, 6, 1, 5, random)),
                 () -> log.append(ShardModel.createChunk(1, 5, 1, 5, random)),
                 () -> log.append(ShardModel.createChunk(2, 5, 0, 5, random)),
-                () -> log.restoreBodies(ShardModel.createChunk(3, 3, 2, 5, random)),
-                () -> log.restoreBodies(ShardModel.createChunk(2, 1, 2, 5, random)),
+                () -> log.replaceChunk(ShardModel.createChunk(3, 3, 2, 5, random)),
+                () -> log.replaceChunk(ShardModel.createChunk(2, 1, 2, 5, random)),
                 () -> log.truncateAfter(0),
                 () -> log.truncateAfter(3),
                 () -> log.markCommitted(5),

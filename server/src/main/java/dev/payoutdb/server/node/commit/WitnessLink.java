@@ -102,7 +102,13 @@ public final class WitnessLink {
                 && !behindBase
                 && !fenced
                 && !isSilent()
+                && !isNextChunkDamaged()
                 && inFlightBytes < (long) WINDOW_PAGES * context.getPageBytes();
+    }
+
+    private boolean isNextChunkDamaged() {
+        ShardLog log = context.getLog();
+        return sentPosition >= log.getBase().getPosition() && log.isDamagedAt(sentPosition + 1);
     }
 
     /** Sends one append, with the next chunks if there is room for them. Those after {@code bodyPosition} lose their bodies. */

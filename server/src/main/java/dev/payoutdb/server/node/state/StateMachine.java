@@ -40,6 +40,7 @@ public final class StateMachine {
 
     private long writtenPosition;
     private long flushedPosition;
+    private long requiredFlushPosition;
     private long lastWriteAtMs;
     private boolean applyScheduled;
     private boolean writing;
@@ -110,6 +111,7 @@ public final class StateMachine {
         if (stopped
                 || state.isReloading()
                 || !hasBacklog()
+                || log.isDamagedAt(state.getApplied().getPosition() + 1)
                 || pipeline.isWaiting()
                 || (writing && isGenerationFull())) {
             return;
@@ -223,7 +225,8 @@ public final class StateMachine {
         gapSpilled = !state.isReadable();
         holdsGap = false;
         long position = state.getApplied().getPosition();
-        boolean flush = position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
+        boolean flush = flushedPosition < requiredFlushPosition
+                || position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
         Iterable<Mutation> generation = state.freezeGeneration();
         Runnable write = () -> {
             store.write(generation);
@@ -264,6 +267,15 @@ public final class StateMachine {
         if (trimPosition > log.getBase().getPosition()) {
             log.trimThrough(trimPosition);
         }
+    }
+
+    /** Like {@link #trimLog}, but also starts the flush that lets a later call reach the applied {@code position}. */
+    public void flushAndTrimLog(long position) {
+        requiredFlushPosition = position;
+        if (flushedPosition < position) {
+            writeGeneration();
+        }
+        trimLog(position);
     }
 
     /** Stops applying the log, and runs {@code onIdle} once nothing uses the store, whose rows the caller then replaces. */

@@ -1,0 +1,142 @@
+package dev.payoutdb.server.node.replication;
+
+import dev.payoutdb.core.proto.ChunkRead;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogRepair;
+import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.storage.log.ShardLog;
+import dev.payoutdb.storage.log.ShardLog.DamagedRange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs a node's log from the other nodes and the witnesses. Where no peer has a damaged chunk with its bodies, the
+ * node trims it if it is applied, and otherwise archives the log from there on and catches up as any follower does.
+ */
+public final class NodeLogRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLogRepair.class);
+    private static final long CHECK_INTERVAL_MS = 250;
+    private static final int MAX_ATTEMPTS = 2;
+
+    /** Stops a running node, which cannot lower its committed position. Its next start does that. */
+    public static final class RestartRequiredException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        RestartRequiredException(DamagedRange range) {
+            super("No peer has the damaged log positions (%d, %d]. Start this node again, and it catches up from there."
+                    .formatted(range.afterPosition(), range.endPosition()));
+        }
+    }
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final LogServer logServer;
+    private final ShardLog log;
+
+    /** Null once the node has started. */
+    private @Nullable Runnable startNode;
+
+    /** The end of an applied range that no peer could supply. */
+    private long trimPosition;
+
+    private boolean running;
+    private int failedAttemptCount;
+
+    public NodeLogRepair(ShardContext context, Scope scope, LogServer logServer) {
+        this.context = context;
+        this.scope = scope;
+        this.logServer = logServer;
+        log = context.getLog();
+    }
+
+    /** Runs {@code startNode} once no unapplied chunk is damaged. Until then, the node only serves its verified chunks. */
+    public void start(Runnable startNode) {
+        this.startNode = startNode;
+        if (findUnappliedDamage().isPresent()) {
+            context.environment().network().setReceiver(this::receiveEnvelope);
+        }
+        startNodeIfReady();
+        scope.repeat(CHECK_INTERVAL_MS, this::repairIfDamaged);
+    }
+
+    private void receiveEnvelope(String peer, Envelope envelope) {
+        if (envelope.hasChunkPage()) {
+            context.messenger().receiveReply(peer, envelope);
+        } else if (envelope.hasChunkRead() && !scope.isClosed()) {
+            logServer.receiveChunkRead(peer, envelope);
+        }
+    }
+
+    private void repairIfDamaged() {
+        context.logStore().completeRepair();
+        if (log.findDamage(0)
+                        .filter(range -> range.endPosition() == trimPosition)
+                        .isPresent()
+                && !context.getState().isReloading()) {
+            context.stateMachine().flushAndTrimLog(trimPosition);
+            return;
+        }
+        if (running) {
+            return;
+        }
+        running = log.hasDamage();
+        if (running) {
+            LogRepair.Target target = new LogRepair.Target(scope, context.shard(), () -> log);
+            LogRepair.startAttempt(
+                    target, listSources(), ChunkRead.Content.RECORDS, failedAttemptCount, this::finishAttempt);
+        } else {
+            failedAttemptCount = 0;
+        }
+    }
+
+    private List<String> listSources() {
+        return Stream.concat(context.getWitnesses("").stream(), context.getPeerNodes().stream())
+                .sorted(Comparator.comparing(source -> !context.isInOwnSite(source)))
+                .toList();
+    }
+
+    private void finishAttempt(boolean allAnswered) {
+        running = false;
+        failedAttemptCount++;
+        if (log.hasDamage()
+                && !context.getState().isReloading()
+                && (allAnswered || failedAttemptCount >= MAX_ATTEMPTS)) {
+            findUnappliedDamage().ifPresent(this::truncateBefore);
+            log.findDamage(0).ifPresent(range -> trimPosition = range.endPosition());
+        }
+        if (startNode == null) {
+            context.stateMachine().commitThrough(0);
+        }
+        startNodeIfReady();
+    }
+
+    private void truncateBefore(DamagedRange range) {
+        if (startNode == null) {
+            throw new RestartRequiredException(range);
+        }
+        LOG.warn(
+                "No peer has the damaged chunks after position={}, so the log is archived from there",
+                range.afterPosition());
+        log.archiveAfter(range.afterPosition());
+        log.markCommitted(Math.min(log.getCommittedPosition(), range.afterPosition()));
+        log.truncateAfter(range.afterPosition());
+    }
+
+    private Optional<DamagedRange> findUnappliedDamage() {
+        return log.findDamage(context.getState().getApplied().getPosition());
+    }
+
+    private void startNodeIfReady() {
+        Runnable task = startNode;
+        if (task != null && findUnappliedDamage().isEmpty()) {
+            startNode = null;
+            task.run();
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A damaged journal loses at most its damaged chunks, proves nothing by their absence, and is repaired from a peer. */
+class JournalRepairTest extends Scenario {
+    private PacketFilter stall;
+
+    @ParameterizedTest(name = "restarts={0}")
+    @ValueSource(booleans = {false, true})
+    void losesOnlyTheDamagedBodyInEvidenceOnlyMode(boolean restarts) {
+        start(1, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        List<String> keys = writeUnsentGap(5);
+        Machine witness = getWitness(Site.EAST);
+        flipBit(witness, keys.get(2));
+
+        awaitPromotionAfter(() -> {
+            firstPrimary.destroy();
+            if (restarts) {
+                restart(witness);
+            } else {
+                witness.verifyJournal();
+            }
+        });
+        awaitSignOff();
+
+        assertThat(getNewestLedger().getKeys()).containsExactlyElementsOf(keys);
+        assertThat(keys)
+                .filteredOn(key -> readPayout(key).getGapStatus() != GapStatus.RECOVERED)
+                .containsExactly(keys.get(2));
+    }
+
+    @SeededTest
+    void recoversEverythingWhenEachWitnessHasAnotherDamagedChunk(long seed) {
+        // Small segments leave the gap out of the journals' caches, so the reads of the recovery find the damage.
+        start(seed, new ClusterConfig().set(Setting.LOG_SEGMENT_BYTES, 256));
+        List<String> keys = writeUnsentGap(5);
+        List<Machine> witnesses = cluster.getMachines(ProcessKind.WITNESS);
+        for (int i = 0; i < witnesses.size(); i++) {
+            flipBit(witnesses.get(i), keys.get(i));
+        }
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        assertListedAndPaid(keys);
+        assertThat(countPath("witness.chunk-repaired")).isPositive();
+    }
+
+    @SeededTest
+    void repairsAWitnessWithItsBodiesBeforeTheRegionIsLost(long seed) {
+        start(seed);
+        PacketFilter lag = dropAppendsToWest();
+        List<String> keys = writeUnsentGap(3);
+        flipBit(getWitness(Site.CENTRAL), keys.get(1));
+
+        getWitness(Site.CENTRAL).verifyJournal();
+        runUntil("the journal is repaired", getWitness(Site.CENTRAL)::isJournalIntact);
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        awaitPromotionAfter(lag::remove);
+
+        assertThat(countPath("witness.chunk-repaired")).isEqualTo(1);
+        assertListedAndPaid(keys);
+    }
+
+    @SeededTest
+    void sealsNothingWithAWitnessThatHasADamagedChunk(long seed) {
+        start(seed);
+        PacketFilter lag = dropAppendsToWest();
+        List<String> keys = writeUnsentGap(3);
+        PacketFilter isolation = isolate(cluster.getMachines(Site.EAST));
+        firstPrimary.destroy();
+        lag.remove();
+
+        flipBit(getWitness(Site.CENTRAL), keys.get(1));
+        getWitness(Site.CENTRAL).verifyJournal();
+
+        assertNoPromotion();
+        awaitPromotionAfter(isolation::remove);
+        assertListedAndPaid(keys);
+    }
+
+    @SeededTest
+    void sealsNothingWithTwoWitnessesThatWereCutAtAnEntryBoundary(long seed) {
+        start(seed);
+        PacketFilter lag = dropAppendsToWest();
+        List<String> keys = writeUnsentGap(3);
+        firstPrimary.destroy();
+        lag.remove();
+        Machine.DiskImage intactDisk = getWitness(Site.EAST).copyDisk();
+
+        for (Site site : List.of(Site.EAST, Site.CENTRAL)) {
+            getWitness(site).crash();
+            getWitness(site)
+                    .damageJournal(
+                            disk -> disk.truncateAfter(getChunk(keys.getFirst()).toByteString()));
+            getWitness(site).start();
+        }
+        // The finding must outlast the repair of the file.
+        cluster.runFor(2_000);
+        restart(getWitness(Site.CENTRAL));
+
+        assertNoPromotion();
+        getWitness(Site.EAST).restoreDisk(intactDisk);
+        awaitPromotionAfter(getWitness(Site.EAST)::start);
+        assertListedAndPaid(keys);
+    }
+
+    @SeededTest
+    void restartsAShardInWhichEveryNodeHasAnotherDamagedChunk(long seed) {
+        start(seed, createUnwrittenState().set(Setting.WITNESS_RETENTION_POSITIONS, 0));
+        List<String> keys = writePayouts(5);
+        cluster.runFor(2_000);
+        List<Machine> nodes = cluster.getNodes(0);
+        for (int i = 0; i < nodes.size(); i++) {
+            nodes.get(i).cutPower();
+            flipBit(nodes.get(i), keys.get(i));
+        }
+
+        awaitPromotionAfter(() -> nodes.forEach(Machine::start));
+
+        runUntil("all journals are repaired", () -> nodes.stream().allMatch(Machine::isJournalIntact));
+        assertThat(countPath("node.chunk-repaired")).isEqualTo(nodes.size());
+        assertThat(getNewestLedger().getKeys()).isEmpty();
+        keys.forEach(this::readPayout);
+    }
+
+    @SeededTest
+    void takesNoChunkWithoutBodiesIntoANodesLog(long seed) {
+        start(seed, createUnwrittenState().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        List<String> keys = writePayouts(2);
+        cluster.runFor(2_000);
+        standby.cutPower();
+        flipBit(standby, keys.getFirst());
+
+        standby.start();
+        cluster.runFor(3_000);
+
+        assertThat(standby.getNode().getState().getPayout(keys.getFirst()).getBody())
+                .isNotEqualTo(ByteString.EMPTY);
+    }
+
+    @SeededTest
+    void servesASnapshotWhenNoPeerHasThePrimarysDamagedChunk(long seed) {
+        start(seed);
+        long epoch = getModel().getEpoch();
+        List<String> keys = writeUnsentGap(3);
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.CHUNK_READ));
+        List<Packet> snapshotPages = recordPackets(matchTo(standby, MessageCase.SNAPSHOT_PAGE));
+        flipBit(firstPrimary, keys.get(1));
+
+        firstPrimary.verifyJournal();
+        cluster.runFor(100);
+        stall.remove();
+
+        runUntil(
+                "the standby has every payout",
+                () -> standby.getNode().getStatus().getAppliedPayoutCount() == keys.size());
+        assertThat(snapshotPages).isNotEmpty();
+        assertThat(getModel().getEpoch()).isEqualTo(epoch);
+    }
+
+    /** Returns settings under which a restarted node applies its whole log again. */
+    private static ClusterConfig createUnwrittenState() {
+        return new ClusterConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 20_000);
+    }
+
+    private PacketFilter dropAppendsToWest() {
+        return network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
+    }
+
+    private List<String> writeUnsentGap(int payoutCount) {
+        stall = stallReplication();
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(payoutCount);
+        cluster.runFor(200);
+        return keys;
+    }
+
+    private LogChunk getChunk(String key) {
+        return requireNonNull(getModel().findPayout(key)).getCreation().chunk().getChunk();
+    }
+
+    private void flipBit(Machine machine, String key) {
+        machine.damageJournal(disk -> disk.flipBitIn(getChunk(key).getEvidence()));
+    }
+
+    private void assertListedAndPaid(List<String> keys) {
+        stall.remove();
+        setBankConnected(true);
+        assertThat(getNewestLedger().getKeys()).containsExactlyElementsOf(keys);
+        awaitReceipts(keys);
+    }
+}
