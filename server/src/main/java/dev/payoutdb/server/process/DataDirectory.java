@@ -1,5 +1,6 @@
 package dev.payoutdb.server.process;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Throwables;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProcessConfig;
@@ -12,13 +13,18 @@ import dev.payoutdb.storage.log.CorruptLogException;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -28,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The locked data directory of one process. {@code identity.properties} ties it to a cluster and a process, and
- * {@code store/} holds all data, so that one rename sets all of it aside.
+ * {@code store/} holds its stores.
  */
 final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
@@ -36,13 +42,16 @@ final class DataDirectory implements AutoCloseable {
     private static final String VERSION_FIELD = "format_version";
     private static final String FORMAT_VERSION = "2";
     private static final String PREVIOUS_FORMAT_VERSION = "1";
-    private static final String CORRUPTION_MARKER_NAME = "CORRUPT";
+
     private static final Set<String> IGNORED_NAMES = Set.of("LOCK", "lost+found");
 
     private final Path path;
     private final FileDisk lock;
 
-    private DataDirectory(Path path, FileDisk lock) {
+    private final String identityText;
+
+    private DataDirectory(Path path, FileDisk lock, Map<String, String> identity) {
+        identityText = Joiner.on("\n").withKeyValueSeparator("=").join(identity) + "\n";
         this.path = path;
         this.lock = lock;
     }
@@ -61,10 +70,10 @@ final class DataDirectory implements AutoCloseable {
         try {
             // The first check leaves a refused directory untouched. The second holds the lock.
             checkContent(path, identity, mustBeEmpty);
-            DataDirectory directory = new DataDirectory(path, lockDirectory(path));
+            DataDirectory directory = new DataDirectory(path, lockDirectory(path), identity);
             try {
                 checkContent(path, identity, mustBeEmpty);
-                directory.initializeFiles(identity);
+                directory.initializeFiles();
                 return directory;
             } catch (IOException | RuntimeException e) {
                 directory.close();
@@ -144,17 +153,11 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private void initializeFiles(Map<String, String> identity) throws IOException {
+    private void initializeFiles() throws IOException {
         // The version changes before any store does, so that the previous release refuses data that it would misread.
         if (!Files.exists(path.resolve(IDENTITY_FILE_NAME))
                 || !FORMAT_VERSION.equals(readIdentity(path).getProperty(VERSION_FIELD))) {
-            StringBuilder text = new StringBuilder();
-            identity.forEach((field, value) ->
-                    text.append(field).append('=').append(value).append('\n'));
-            DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), text.toString());
-        }
-        if (Files.exists(getStorePath().resolve(CORRUPTION_MARKER_NAME))) {
-            moveStoreAside();
+            DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), identityText);
         }
         Directories.createPrivateDirectory(getStorePath());
     }
@@ -180,30 +183,44 @@ final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Returns the result of {@code opener}. If that finds corrupt data, it must close what it has opened. It is then
-     * called again on an empty store, which the process fills from its peers.
+     * Returns the result of {@code opener}. If damage prevents a store from opening, {@code opener} must close what it has
+     * opened. That store alone is then set aside, and the process fills an empty one from its peers.
      */
     <T> T openStore(Supplier<T> opener) {
-        try {
-            return opener.get();
-        } catch (RuntimeException e) {
-            if (!isCorruption(e)) {
-                throw e;
+        Set<Path> movedStores = new HashSet<>();
+        while (true) {
+            try {
+                return opener.get();
+            } catch (RuntimeException e) {
+                Path store = findDamagedStore(e).filter(movedStores::add).orElseThrow(() -> e);
+                LOG.error("The data in {} is damaged", store, e);
+                moveAside(store);
             }
-            LOG.error("The data in {} is corrupt", getStorePath(), e);
         }
-        try {
-            moveStoreAside();
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot move the corrupt data in " + getStorePath(), e);
-        }
-        return opener.get();
     }
 
-    /** If {@code error} shows corrupt data, makes the next start set the store aside, and not fail on it again. */
-    void recordFailure(Throwable error) throws IOException {
-        if (isCorruption(error)) {
-            DurableFiles.writePrivateFile(getStorePath().resolve(CORRUPTION_MARKER_NAME), error + "\n");
+    /** Returns the paths that exist for as long as the process runs, whatever its kind. */
+    List<Path> listPermanentPaths() {
+        return List.of(
+                path.resolve("LOCK"),
+                getLogPath().resolve("LOCK"),
+                getStatePath(),
+                getZooKeeperPath().resolve("LOCK"));
+    }
+
+    /** Rewrites the identity file if it is damaged, and then describes the damage. */
+    Optional<String> repairIdentityFile() {
+        Path file = path.resolve(IDENTITY_FILE_NAME);
+        try {
+            if (Files.exists(file)
+                    ? Arrays.equals(Files.readAllBytes(file), identityText.getBytes(StandardCharsets.UTF_8))
+                    : !Files.exists(getStorePath())) {
+                return Optional.empty();
+            }
+            DurableFiles.writePrivateFile(file, identityText);
+            return Optional.of("file=%s had changed".formatted(file));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot verify file=" + file, e);
         }
     }
 
@@ -213,22 +230,33 @@ final class DataDirectory implements AutoCloseable {
         return names == null ? 0 : names.length;
     }
 
-    private void moveStoreAside() throws IOException {
+    /** Moves {@code store} into a new directory {@code corrupt-<n>}, which only an operator deletes. */
+    void moveAside(Path store) {
         int number = 1;
         while (Files.exists(path.resolve("corrupt-" + number))) {
             number++;
         }
         Path target = path.resolve("corrupt-" + number);
-        Files.move(getStorePath(), target, StandardCopyOption.ATOMIC_MOVE);
-        // The fsync of the parent, which this includes, also makes the rename durable.
-        Directories.createPrivateDirectory(getStorePath());
-        LOG.error("Moved the corrupt data to {}. This process starts empty.", target);
+        try {
+            Directories.createPrivateDirectory(target);
+            Files.move(store, target.resolve(store.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            Directories.syncDirectory(target);
+            Directories.syncDirectory(getStorePath());
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot move the damaged data in " + store, e);
+        }
+        LOG.error("Moved the damaged store {} to {}", store, target);
     }
 
-    /** Other failures, such as a full disk or a newer format, must never discard data. */
-    private static boolean isCorruption(Throwable error) {
-        return Throwables.getCausalChain(error).stream()
-                .anyMatch(cause -> cause instanceof CorruptLogException || cause instanceof DamagedStoreException);
+    /** Other failures, such as a full disk or a newer format, must never set data aside. */
+    private Optional<Path> findDamagedStore(Throwable error) {
+        List<Throwable> causes = Throwables.getCausalChain(error);
+        if (causes.stream().anyMatch(DamagedStoreException.class::isInstance)) {
+            return Optional.of(getStatePath());
+        }
+        return causes.stream().anyMatch(CorruptLogException.class::isInstance)
+                ? Optional.of(getLogPath())
+                : Optional.empty();
     }
 
     @Override

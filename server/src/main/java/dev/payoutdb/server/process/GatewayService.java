@@ -9,7 +9,6 @@ import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.gateway.Gateway;
 import dev.payoutdb.storage.kv.KeyValueStore;
-import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Gateway} on its receipt store and its bank adapter. */
 final class GatewayService implements Service {
     private final LoopRuntime runtime;
+    private final OpenReceipts openReceipts;
     private final KeyValueStore receipts;
     private final BankProvider provider;
     private final Gateway gateway;
@@ -27,7 +27,8 @@ final class GatewayService implements Service {
         runtime = LoopRuntime.create(context);
         Environment environment = runtime.getEnvironment();
         provider = openProvider(context, environment.loop());
-        receipts = directory.openStore(() -> RocksKeyValueStore.open(directory.getStatePath()));
+        openReceipts = new OpenReceipts(context, directory);
+        receipts = openReceipts.getStore();
         gateway = runtime.call(() -> new Gateway(environment, provider, receipts));
         runtime.start(gateway::start);
     }
@@ -50,6 +51,11 @@ final class GatewayService implements Service {
     @Override
     public List<LoopRuntime> getRuntimes() {
         return List.of(runtime);
+    }
+
+    @Override
+    public List<StoreCheck> getStoreChecks() {
+        return List.of(openReceipts);
     }
 
     @Override

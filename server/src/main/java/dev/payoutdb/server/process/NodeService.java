@@ -12,7 +12,7 @@ final class NodeService implements Service {
     private final LoopRuntime runtime;
     private final OpenNode opened;
 
-    private record OpenNode(OpenLog log, KeyValueStore state, Node node) {}
+    private record OpenNode(OpenLog log, RocksKeyValueStore state, Node node) {}
 
     NodeService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
@@ -22,10 +22,10 @@ final class NodeService implements Service {
 
     private static OpenNode openNode(DataDirectory directory, Environment environment) {
         OpenLog log = OpenLog.open(directory, environment);
-        KeyValueStore state = null;
+        RocksKeyValueStore state = null;
         try {
-            state = ShardState.addAccountCache(RocksKeyValueStore.open(directory.getStatePath()));
-            return new OpenNode(log, state, new Node(environment, log.store(), state));
+            state = RocksKeyValueStore.open(directory.getStatePath());
+            return new OpenNode(log, state, new Node(environment, log.store(), ShardState.addAccountCache(state)));
         } catch (RuntimeException e) {
             // A failure to close is suppressed, so that the caller sees the original cause.
             try (KeyValueStore _ = state;
@@ -38,6 +38,11 @@ final class NodeService implements Service {
     @Override
     public List<LoopRuntime> getRuntimes() {
         return List.of(runtime);
+    }
+
+    @Override
+    public List<StoreCheck> getStoreChecks() {
+        return List.of(opened.state()::verifyFiles);
     }
 
     @Override

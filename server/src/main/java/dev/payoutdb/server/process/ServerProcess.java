@@ -12,9 +12,9 @@ import dev.payoutdb.server.config.TopologySource;
 import dev.payoutdb.server.logging.LogConfigurator;
 import dev.payoutdb.server.security.ProcessSecrets;
 import dev.payoutdb.server.transport.TlsIdentity;
+import dev.payoutdb.storage.log.UnsupportedFormatException;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -116,6 +116,12 @@ public final class ServerProcess {
             Service service = startService(context);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(service, monitoring), "shutdown"));
             monitoring.setService(service);
+            if (directory != null) {
+                new DirectoryWatchdog(directory.listPermanentPaths()).start(this::haltOnError);
+                new StoreVerifier(context, directory, service.getStoreChecks()).start();
+            }
+        } catch (UnsupportedFormatException e) {
+            throw new ConfigurationException(String.valueOf(e.getMessage()), e);
         } catch (ConfigurationException e) {
             throw e;
         } catch (RuntimeException | Error e) {
@@ -157,11 +163,7 @@ public final class ServerProcess {
             // The report can block on the disk that has just failed.
             runAfter(FAILURE_REPORT_TIMEOUT, () -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
             LOG.error("Halting after a fatal error", error);
-            if (directory != null) {
-                directory.recordFailure(error);
-            }
-        } catch (IOException e) {
-            LOG.error("Cannot mark the data as corrupt", e);
+
         } finally {
             exitProcess(FATAL_ERROR_EXIT_CODE);
         }

@@ -10,6 +10,11 @@ interface Service {
     /** Returns whether the process can do its job now. It is called on the first event loop. */
     boolean isReady();
 
+    /** Returns a check for each store. */
+    default List<StoreCheck> getStoreChecks() {
+        return List.of();
+    }
+
     /** Stops in order and closes the stores, blocking. */
     void stop();
 }

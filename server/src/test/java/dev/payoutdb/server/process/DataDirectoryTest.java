@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.server.config.TestTopologies;
 import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
-import dev.payoutdb.storage.log.CorruptLogException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -89,23 +89,25 @@ class DataDirectoryTest {
     }
 
     @Test
-    void setsTheStoreAsideAfterCorruptionButNotAfterOtherFailures() throws IOException {
+    void setsAsideOnlyADamagedStoreAndNothingAfterOtherFailures() throws IOException {
         RuntimeException diskFull = new UncheckedIOException(new IOException("No space left on device"));
+        RuntimeException damage = new DamagedStoreException("Checksum mismatch", null);
         try (DataDirectory directory = openDirectory(topology, "node-0-0")) {
             Files.createDirectory(directory.getLogPath());
+            Files.createDirectory(directory.getStatePath());
+
             assertThatThrownBy(() -> directory.openStore(() -> {
                         throw diskFull;
                     }))
                     .isSameAs(diskFull);
-            directory.recordFailure(diskFull);
-        }
-        try (DataDirectory directory = openDirectory(topology, "node-0-0")) {
+            assertThat(directory.countCorruptStores()).isZero();
+
+            assertThatThrownBy(() -> directory.openStore(() -> {
+                        throw damage;
+                    }))
+                    .isSameAs(damage);
+            assertThat(path.resolve("corrupt-1/state")).exists();
             assertThat(directory.getLogPath()).exists();
-            directory.recordFailure(new IllegalStateException(new CorruptLogException("Checksum mismatch")));
-        }
-        try (DataDirectory directory = openDirectory(topology, "node-0-0")) {
-            assertThat(directory.getLogPath()).doesNotExist();
-            assertThat(directory.countCorruptStores()).isEqualTo(1);
         }
     }
 
