@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadCache {
     /** Two slots for each hash: one for followers' answers, and one for primaries', which cost more to repeat. */
     private static final int SLOT_COUNT = 1 << 15;
+
+    /** Larger results are not cached, which bounds the serialized size of a full cache at 64 MiB. */
+    private static final int MAX_ENTRY_BYTES = 1 << 10;
     /** Keeps a read with only a token, or a very large budget, from seeing one answer for long. */
     private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -47,7 +50,7 @@ final class ReadCache {
             lastHashes[slot] = identifier.hashCode();
             return;
         }
-        if (!result.hasStalenessUs()) {
+        if (!result.hasStalenessUs() || result.getSerializedSize() > MAX_ENTRY_BYTES) {
             return;
         }
         // The node measured the staleness after sentAtNanos, so this time is no later than the proven one.

@@ -1,10 +1,12 @@
 package dev.payoutdb.server.node.commit;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.StateListener;
@@ -19,6 +21,9 @@ import java.util.PriorityQueue;
 public final class CommitLog implements StateListener {
     private static final int MAX_CHUNK_RECORDS = 1_000;
     private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    /** A chunk is applied at once, and each payout that it changes can take 9 KiB of heap. */
+    private static final int MAX_CHUNK_CHANGED_PAYOUTS = 1_000;
 
     /** Waits until {@code threshold}, a position or a round, is reached. {@code order} breaks ties. */
     private record Waiter(long threshold, long order, Runnable callback) {}
@@ -35,6 +40,7 @@ public final class CommitLog implements StateListener {
     private final PriorityQueue<Waiter> positionWaiters = new PriorityQueue<>(WAITER_ORDER);
     private final PriorityQueue<Waiter> roundWaiters = new PriorityQueue<>(WAITER_ORDER);
     private int openBytes;
+    private int openChangedPayoutCount;
     private long endPosition;
     private long waiterCount;
     private long lastFlushAtMs = ShardContext.NEVER_MS;
@@ -84,12 +90,27 @@ public final class CommitLog implements StateListener {
         LogRecord built = record.build();
         openRecords.addRecords(built);
         openBytes += built.getSerializedSize();
+        openChangedPayoutCount += countChangedPayouts(built);
         endPosition++;
-        if (openRecords.getRecordsCount() >= MAX_CHUNK_RECORDS || openBytes >= MAX_CHUNK_BYTES) {
+        if (openRecords.getRecordsCount() >= MAX_CHUNK_RECORDS
+                || openBytes >= MAX_CHUNK_BYTES
+                || openChangedPayoutCount >= MAX_CHUNK_CHANGED_PAYOUTS) {
             closeChunk();
         }
         scheduleRecordFlush();
         return endPosition;
+    }
+
+    private int countChangedPayouts(LogRecord record) {
+        if (!record.hasOutcome()) {
+            return record.getBatch().getIdempotencyKeysCount();
+        }
+        BatchOutcome outcome = record.getOutcome();
+        StoredBatch batch = context.getState()
+                .getOpenBatches()
+                .getOrDefault(outcome.getBatchPosition(), StoredBatch.getDefaultInstance());
+        return Math.max(
+                batch.getBatch().getIdempotencyKeysCount(), outcome.getReceiptsCount() + outcome.getUnsentKeysCount());
     }
 
     /** Appends a payout or recovered-body record, and returns its position. */
@@ -199,5 +220,6 @@ public final class CommitLog implements StateListener {
         openRecords.clear();
         openBodies.clear();
         openBytes = 0;
+        openChangedPayoutCount = 0;
     }
 }

@@ -220,11 +220,14 @@ public final class Outbox implements StateListener {
                 .setFloorSequence(computeFloor(puller))
                 .setBacklog(!members.isEmpty()
                         && members.size() >= Math.min(request.getPull().getMaxPayouts(), MAX_BATCH_PAYOUTS));
+        long bodyBytes = 0;
         for (String key : members) {
             ByteString body = state.getPayoutView(key).getBody();
             checkState(!body.isEmpty(), "A member of the batch at position=%s has no body", batchPosition);
             handover.addBodies(body);
+            bodyBytes += body.size();
         }
+        handover.setBacklog(handover.getBacklog() || bodyBytes >= SendQueue.MAX_BATCH_BYTES);
         context.send(puller.gateway, Protos.createReply(request).setHandover(handover));
     }
 

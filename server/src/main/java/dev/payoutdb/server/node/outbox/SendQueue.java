@@ -19,6 +19,7 @@ import java.util.Set;
 final class SendQueue implements StateListener {
     private static final int MAX_FRESH_ENTRIES = 50_000;
     private static final int MAX_SCANNED_ENTRIES = 5_000;
+    static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long NO_BACKLOG = Long.MAX_VALUE;
 
     private final ShardState state;
@@ -29,6 +30,8 @@ final class SendQueue implements StateListener {
 
     /** Every sendable payout is in {@link #fresh}, is reserved, or has a commit position after this one. */
     private long backlogPosition;
+
+    private int batchBytes;
 
     SendQueue(ShardState state) {
         this.state = state;
@@ -60,30 +63,45 @@ final class SendQueue implements StateListener {
     /** Reserves up to {@code limit} sendable payouts. New ones and the backlog each get half if both need it. */
     List<String> reserve(int limit) {
         List<String> keys = new ArrayList<>();
-        reserveFresh(keys, backlogPosition == NO_BACKLOG ? limit : (limit + 1) / 2);
+        batchBytes = 0;
+        if (backlogPosition != NO_BACKLOG) {
+            reserveFresh(keys, (limit + 1) / 2, MAX_BATCH_BYTES / 2);
+        }
         reserveBacklog(keys, limit);
-        reserveFresh(keys, limit);
+        reserveFresh(keys, limit, MAX_BATCH_BYTES);
         return keys;
     }
 
-    private void reserveFresh(List<String> keys, int limit) {
-        while (keys.size() < limit && !fresh.isEmpty()) {
+    private boolean isBatchFull() {
+        return batchBytes >= MAX_BATCH_BYTES;
+    }
+
+    private void reserveFresh(List<String> keys, int limit, int maxBytes) {
+        while (keys.size() < limit && batchBytes < maxBytes && !fresh.isEmpty()) {
             reserveIfSendable(keys, fresh.removeFirst().idempotencyKey());
         }
     }
 
     private void reserveBacklog(List<String> keys, int limit) {
         int scannedCount = 0;
-        while (keys.size() < limit && backlogPosition != NO_BACKLOG && scannedCount < MAX_SCANNED_ENTRIES) {
+        while (keys.size() < limit
+                && backlogPosition != NO_BACKLOG
+                && scannedCount < MAX_SCANNED_ENTRIES
+                && !isBatchFull()) {
             List<IndexEntry> entries = state.scanPending(backlogPosition, limit - keys.size());
-            backlogPosition = entries.isEmpty() ? NO_BACKLOG : entries.getLast().position();
-            entries.forEach(entry -> reserveIfSendable(keys, entry.idempotencyKey()));
+            backlogPosition = entries.isEmpty() ? NO_BACKLOG : backlogPosition;
+            for (int index = 0; index < entries.size() && !isBatchFull(); index++) {
+                backlogPosition = entries.get(index).position();
+                reserveIfSendable(keys, entries.get(index).idempotencyKey());
+            }
             scannedCount += entries.size();
         }
     }
 
     private void reserveIfSendable(List<String> keys, String key) {
-        if (PayoutRules.isSendable(state.getPayoutView(key)) && reservedKeys.add(key)) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
+        if (PayoutRules.isSendable(payout) && reservedKeys.add(key)) {
+            batchBytes += payout.getBody().size();
             keys.add(key);
         }
     }

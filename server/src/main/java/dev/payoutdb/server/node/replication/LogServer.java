@@ -130,17 +130,21 @@ public final class LogServer implements StateListener {
         List<IndexEntry> entries =
                 context.getState().scanPositions(read.getAfterPosition(), endPosition, STATE_BODY_PAGE_ENTRIES);
         BodyList.Builder bodies = BodyList.newBuilder();
-        for (IndexEntry entry : entries) {
+        long throughPosition = endPosition;
+        long byteCount = 0;
+        for (int index = 0; index < entries.size() && byteCount < context.getPageBytes(); index++) {
+            IndexEntry entry = entries.get(index);
+            throughPosition = entry.position();
             StoredPayout payout = context.getState().getPayout(entry.idempotencyKey());
             ByteString body = payout.getBody().isEmpty() ? payout.getWithheldBody() : payout.getBody();
             if (!body.isEmpty()) {
                 bodies.addBodies(body);
+                byteCount += body.size();
             }
         }
         return ChunkPage.newBuilder()
                 .setAfterPosition(read.getAfterPosition())
-                .setThroughPosition(
-                        entries.isEmpty() ? endPosition : entries.getLast().position())
+                .setThroughPosition(throughPosition)
                 .addChunks(LogChunk.newBuilder().setBodies(bodies.build().toByteString()))
                 .setLast(true)
                 .build();

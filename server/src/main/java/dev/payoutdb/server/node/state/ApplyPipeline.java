@@ -21,6 +21,9 @@ final class ApplyPipeline {
     private static final int SLICES_PER_PAGE = 8;
     private static final int MAX_SLICES = 6;
 
+    /** A small record can change many large rows, so a slice also ends when it has changed this much. */
+    private static final int MAX_SLICE_DIRTY_BYTES = 2 << 20;
+
     /** Supplies the chunks. */
     @FunctionalInterface
     interface Source {
@@ -74,9 +77,13 @@ final class ApplyPipeline {
         }
         prepareSlices();
         Slice slice = slices.getFirst();
+        long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
         while (!slice.chunks.isEmpty() && applier.applyChunk(slice.chunks.getFirst())) {
             slice.chunks.removeFirst();
             closeOpening();
+            if (!slice.chunks.isEmpty() && state.tables.getDirtyBytes() >= dirtyBytesLimit) {
+                return;
+            }
         }
         if (slice.chunks.isEmpty()) {
             slices.removeFirst().rows.release();

@@ -18,7 +18,7 @@ import java.util.Optional;
 
 /** Applies the records that open, fill and sign off gap ledgers. */
 final class LedgerTransitions {
-    static final int OPENING_SLICE_ENTRIES = 2_048;
+    static final int OPENING_SLICE_ENTRIES = 1_024;
     private static final int MAX_LISTED_CONTRADICTIONS = 100;
 
     private final ShardState state;

@@ -39,6 +39,8 @@ public final class WriteHandler {
     private static final String CLIENT_SOURCE = "client";
     private static final int MAX_REJECTIONS = 10_000;
 
+    private static final int MAX_OPEN_REQUEST_BYTES = 16 << 20;
+
     private record OpenRequest(String router, Envelope request) {}
 
     private record WriteId(long requestId, String key, LogPoint token, String replaces) {}
@@ -51,6 +53,7 @@ public final class WriteHandler {
     private final Map<Integer, Long> appendedClaimFences = new HashMap<>();
     private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
     private long requestCount;
+    private long openRequestBytes;
 
     public WriteHandler(ShardContext context, Scope scope, CommitLog commitLog, PayoutAppender appender) {
         this.context = context;
@@ -101,7 +104,7 @@ public final class WriteHandler {
             return;
         }
         // Until a forced ledger has read the receipts, a key without a payout may have been paid in the unknown range.
-        if (!commitLog.acceptsWrites() || !state.areClaimsComplete()) {
+        if (openRequestBytes >= MAX_OPEN_REQUEST_BYTES || !commitLog.acceptsWrites() || !state.areClaimsComplete()) {
             refuse(context, router, request, WriteStatus.OVERLOADED);
             return;
         }
@@ -225,10 +228,13 @@ public final class WriteHandler {
 
     private long openRequest(String router, Envelope request) {
         openRequests.put(++requestCount, new OpenRequest(router, request));
+        openRequestBytes += request.getSerializedSize();
         return requestCount;
     }
 
     private void completeRequest(long requestNumber, Envelope.Builder reply) {
-        context.send(requireNonNull(openRequests.remove(requestNumber)).router(), reply);
+        OpenRequest completed = requireNonNull(openRequests.remove(requestNumber));
+        openRequestBytes -= completed.request().getSerializedSize();
+        context.send(completed.router(), reply);
     }
 }

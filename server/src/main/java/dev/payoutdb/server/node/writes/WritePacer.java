@@ -16,6 +16,9 @@ import java.util.function.BiConsumer;
 public final class WritePacer {
     private static final int WRITES_PER_TURN = 1_000;
 
+    private static final int BYTES_PER_TURN = 1 << 20;
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
+
     private record Request(String router, Envelope envelope, int writeCount) {}
 
     private final ShardContext context;
@@ -23,7 +26,9 @@ public final class WritePacer {
     private final BiConsumer<String, Envelope> handler;
     private final Deque<Request> queue = new ArrayDeque<>();
     private long queuedWriteCount;
+    private long queuedBytes;
     private int turnWriteCount;
+    private int turnBytes;
 
     public WritePacer(ShardContext context, Scope scope, BiConsumer<String, Envelope> handler) {
         this.context = context;
@@ -34,7 +39,8 @@ public final class WritePacer {
     }
 
     public void receive(String router, Envelope envelope) {
-        if (queuedWriteCount >= context.getSetting(Setting.MAX_UNCOMMITTED_RECORDS)) {
+        if (queuedWriteCount >= context.getSetting(Setting.MAX_UNCOMMITTED_RECORDS)
+                || queuedBytes >= MAX_QUEUED_BYTES) {
             WriteHandler.refuse(context, router, envelope, WriteStatus.OVERLOADED);
             return;
         }
@@ -44,21 +50,29 @@ public final class WritePacer {
                         + envelope.getWriteRequest().getWritesCount());
         queue.add(new Request(router, envelope, writeCount));
         queuedWriteCount += writeCount;
+        queuedBytes += envelope.getSerializedSize();
         handleRequests();
     }
 
     private void handleRequests() {
-        while (!queue.isEmpty() && turnWriteCount < WRITES_PER_TURN) {
+        while (!queue.isEmpty() && !isTurnOver()) {
             Request request = queue.removeFirst();
             queuedWriteCount -= request.writeCount();
             turnWriteCount += request.writeCount();
+            queuedBytes -= request.envelope().getSerializedSize();
+            turnBytes += request.envelope().getSerializedSize();
             handler.accept(request.router(), request.envelope());
-            if (turnWriteCount >= WRITES_PER_TURN) {
+            if (isTurnOver()) {
                 scope.schedule(0, () -> {
                     turnWriteCount = 0;
+                    turnBytes = 0;
                     handleRequests();
                 });
             }
         }
+    }
+
+    private boolean isTurnOver() {
+        return turnWriteCount >= WRITES_PER_TURN || turnBytes >= BYTES_PER_TURN;
     }
 }
