@@ -171,7 +171,10 @@ public final class Gateway {
         }
         ShardPuller puller = pullers.get(shard);
         switch (envelope.getMessageCase()) {
-            case HANDOVER -> handleHandover(puller, peer, envelope.getHandover());
+            case HANDOVER -> {
+                store.setHistory(shard, envelope.getHistory());
+                handleHandover(puller, peer, envelope.getHandover());
+            }
             case BATCH_QUERY -> handleBatchQuery(puller, peer, envelope);
             case RECEIPT_READ -> handleReceiptRead(peer, envelope);
             case RECORDER_PROBE_REPLY -> recorders.handleProbeReply(peer, envelope.getRecorderProbeReply());
@@ -274,7 +277,7 @@ public final class Gateway {
         Optional<ProviderChannel> channel = channels.findChannel(read.getProvidersList());
         Runnable sendFailure = () -> sendPage.accept(ReceiptLookupQueue.FAILED_PAGE);
         switch (read.getSourceCase()) {
-            case STORED_AFTER_POSITION -> store.readRange(request.getShard(), read, sendPage);
+            case STORED_AFTER_POSITION -> store.readRange(request.getShard(), request.getHistory(), read, sendPage);
             case LOOKUP ->
                 channel.ifPresentOrElse(bank -> bank.getLookups().enqueue(read, nowMs, sendPage), sendFailure);
             case SCAN ->

@@ -5,8 +5,10 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.FinalPullList;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
@@ -33,14 +35,15 @@ import java.util.function.Consumer;
  * provider has the receipts that it lacks.
  *
  * <pre>
- * 'R' shard position epoch incarnation sequence -> ReceiptPage with the receipts of one batch
- * 'S' shard position epoch incarnation sequence -> the same without bodies, so that no read has to encode
+ * 'R' shard position epoch incarnation sequence history -> ReceiptPage with the receipts of one batch
+ * 'S' shard position epoch incarnation sequence history -> the same without bodies, so that no read has to encode
  * 'P' shard incarnation sequence                -> the key of the 'S' row
  * 'F' incarnation                               -> FinalPullList
  * 'V'                                           -> the format version, one byte
  * </pre>
  *
- * The epoch is in the key because a forced failover reuses positions.
+ * The epoch is in the key because a forced failover reuses positions, and the history ID because a new cluster reuses
+ * both. Rows of release 0.3.0 have no history ID.
  */
 final class ReceiptStore {
     private static final byte RECEIPTS = 'R';
@@ -51,6 +54,7 @@ final class ReceiptStore {
     private static final byte FORMAT_VERSION = 1;
     private static final int SHARD_PREFIX_BYTES = 1 + Integer.BYTES;
     private static final int PULL_ID_OFFSET = SHARD_PREFIX_BYTES + 2 * Long.BYTES;
+    private static final int HISTORY_ID_OFFSET = PULL_ID_OFFSET + 2 * Long.BYTES;
     private static final int SCAN_ROW_COUNT = 16;
     private static final int TRIM_ROW_COUNT = 64;
     /** A shard is trimmed each time that its position advances by this fraction of the retention. */
@@ -61,6 +65,9 @@ final class ReceiptStore {
     /** By shard: the position below which the rows are deleted, or are being deleted. */
     private final long[] trimPositions;
 
+    /** By shard: the history of its last handover. */
+    private final long[] historyIds;
+
     private int blockingTaskCount;
     private boolean closed;
 
@@ -68,7 +75,13 @@ final class ReceiptStore {
         this.environment = environment;
         this.rows = rows;
         this.trimPositions = new long[environment.getTopology().getShardCount()];
+        this.historyIds = new long[trimPositions.length];
         checkFormatVersion(rows);
+    }
+
+    /** Sets the history to which the further receipts of {@code shard} belong. */
+    void setHistory(int shard, History history) {
+        historyIds[shard] = history.getId();
     }
 
     /** The version is a store's first row, so a crash cannot leave other rows without it. */
@@ -99,7 +112,14 @@ final class ReceiptStore {
         }
         IssuedPull pull = batch.pull();
         long incarnation = pull.id().getGatewayIncarnation();
-        byte[] key = createKey(RECEIPTS, pull.shard(), batch.position(), pull.epoch(), incarnation, pull.getSequence());
+        byte[] key = createKey(
+                RECEIPTS,
+                pull.shard(),
+                batch.position(),
+                pull.epoch(),
+                incarnation,
+                pull.getSequence(),
+                historyIds[pull.shard()]);
         byte[] summaryKey = createSummaryKey(key);
         byte[] indexKey = createKey(PULL_INDEX, pull.shard(), incarnation, pull.getSequence());
         rows.write(List.of(
@@ -124,10 +144,10 @@ final class ReceiptStore {
     }
 
     /** Reads a page of a {@code stored_after_position} range on another thread, so that shards read in parallel. */
-    void readRange(int shard, ReceiptRead read, Consumer<ReceiptPage> onPage) {
+    void readRange(int shard, History history, ReceiptRead read, Consumer<ReceiptPage> onPage) {
         long pageBytes = environment.getSetting(Setting.PAGE_BYTES);
         ReceiptPage.Builder page = ReceiptPage.newBuilder();
-        runBlocking(() -> fillPage(shard, read, pageBytes, page), () -> onPage.accept(page.build()));
+        runBlocking(() -> fillPage(shard, history, read, pageBytes, page), () -> onPage.accept(page.build()));
     }
 
     /** Makes {@code list} and all receipts durable. */
@@ -150,7 +170,7 @@ final class ReceiptStore {
         closed = true;
     }
 
-    private void fillPage(int shard, ReceiptRead read, long pageBytes, ReceiptPage.Builder page) {
+    private void fillPage(int shard, History history, ReceiptRead read, long pageBytes, ReceiptPage.Builder page) {
         byte kind = read.getIncludeBodies() ? RECEIPTS : SUMMARIES;
         // The cursor omits the shard prefix, so that no cursor can reach another shard's rows.
         byte[] startKey = read.getCursor().isEmpty()
@@ -158,12 +178,13 @@ final class ReceiptStore {
                 : Bytes.concat(createKey(kind, shard), read.getCursor().toByteArray());
         byte[] endKey = createKey(kind, shard + 1);
         ByteArrayOutputStream values = new ByteArrayOutputStream();
-        page.setNextCursor(copyRows(startKey, endKey, pageBytes, values))
+        page.setNextCursor(copyRows(history, startKey, endKey, pageBytes, values))
                 .setCompressedPages(ReceiptPages.compress(values.toByteArray()));
     }
 
     /** Copies about {@code maxBytes} of values, and returns the cursor of the next row, which is empty after the last. */
-    private ByteString copyRows(byte[] startKey, byte[] endKey, long maxBytes, ByteArrayOutputStream values) {
+    private ByteString copyRows(
+            History history, byte[] startKey, byte[] endKey, long maxBytes, ByteArrayOutputStream values) {
         byte[] nextKey = startKey;
         while (true) {
             List<Row> scannedRows = rows.scan(nextKey, endKey, SCAN_ROW_COUNT);
@@ -171,13 +192,22 @@ final class ReceiptStore {
                 if (values.size() >= maxBytes) {
                     return ByteString.copyFrom(row.key()).substring(SHARD_PREFIX_BYTES);
                 }
-                values.writeBytes(row.value());
+                if (belongsToHistory(row.key(), history)) {
+                    values.writeBytes(row.value());
+                }
             }
             if (scannedRows.size() < SCAN_ROW_COUNT) {
                 return ByteString.EMPTY;
             }
             nextKey = createSuccessorKey(scannedRows.getLast().key());
         }
+    }
+
+    /** A rehearsal may have left receipts for the same keys, from a bank that paid nobody. */
+    private static boolean belongsToHistory(byte[] key, History history) {
+        return key.length == HISTORY_ID_OFFSET
+                ? Histories.areCompatible(Histories.UNIDENTIFIED, history)
+                : ByteBuffer.wrap(key).getLong(HISTORY_ID_OFFSET) == history.getId();
     }
 
     private void deleteRows(int shard, long startPosition, long endPosition) {
