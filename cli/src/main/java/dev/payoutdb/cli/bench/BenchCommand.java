@@ -3,7 +3,9 @@ package dev.payoutdb.cli.bench;
 import dev.payoutdb.testbed.bench.Benchmark;
 import dev.payoutdb.testbed.bench.BenchmarkReport;
 import dev.payoutdb.testbed.bench.CatchUpBenchmark;
+import dev.payoutdb.testbed.bench.DrainBenchmark;
 import dev.payoutdb.testbed.bench.FailoverBenchmark;
+import dev.payoutdb.testbed.bench.GatewayDeathBenchmark;
 import dev.payoutdb.testbed.bench.LoadBenchmark;
 import dev.payoutdb.testbed.bench.SavedRun;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
@@ -28,6 +30,8 @@ import picocli.CommandLine.Parameters;
             BenchCommand.LoadCommand.class,
             BenchCommand.FailoverCommand.class,
             BenchCommand.CatchUpCommand.class,
+            BenchCommand.DrainCommand.class,
+            BenchCommand.GatewayDeathCommand.class,
             BenchCommand.CheckCommand.class
         })
 public final class BenchCommand {
@@ -111,6 +115,46 @@ public final class BenchCommand {
         @Override
         BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
             return new CatchUpBenchmark(Duration.ofSeconds(stallSeconds), newStandby).run(benchmark);
+        }
+    }
+
+    @Command(name = "drain", description = "Measure the rate at which a backlog reaches the provider.")
+    static final class DrainCommand extends BenchmarkCommand {
+        @Option(
+                names = "--backlog",
+                paramLabel = "N",
+                defaultValue = "500000",
+                description = "Payouts in each round. Default: ${DEFAULT-VALUE}.")
+        int backlogSize;
+
+        @Option(names = "--rounds", paramLabel = "N", defaultValue = "3", description = "Default: ${DEFAULT-VALUE}.")
+        int roundCount;
+
+        @Override
+        BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
+            return new DrainBenchmark(backlogSize, roundCount).run(benchmark);
+        }
+    }
+
+    @Command(
+            name = "gateway-death",
+            description = "Kill the sending gateway repeatedly, and count the payouts left uncertain and unsent.")
+    static final class GatewayDeathCommand extends BenchmarkCommand {
+        @Option(names = "--deaths", paramLabel = "N", defaultValue = "100", description = "Default: ${DEFAULT-VALUE}.")
+        int deathCount;
+
+        @Option(
+                names = "--backlog",
+                paramLabel = "N",
+                description = "Kill it while it delivers a backlog of this size. Default: none.")
+        int backlogSize;
+
+        @Option(names = "--site", description = "Kill the gateway's whole site.")
+        boolean wholeSite;
+
+        @Override
+        BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
+            return new GatewayDeathBenchmark(deathCount, backlogSize, wholeSite, seed).run(benchmark);
         }
     }
 

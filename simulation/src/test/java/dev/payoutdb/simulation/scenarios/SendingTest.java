@@ -30,6 +30,7 @@ class SendingTest extends Scenario {
     @SeededTest
     void neverSendsAHandoverThatArrivesAfterItsBatchWasAttestedUnsent(long seed) {
         start(seed, new ClusterConfig().set(Setting.SEND_DEADLINE_MS, 5_000));
+        dropRecorderQueries();
         PacketFilter handovers = network.holdPackets(
                 matchFrom(firstPrimary, MessageCase.HANDOVER).and(Scenario::isBatchHandover));
         String key = writePayout();
@@ -111,6 +112,7 @@ class SendingTest extends Scenario {
     @SeededTest
     void startsNoSendOfTheOldEpochAfterThePromotion(long seed) {
         start(seed);
+        dropRecorderQueries();
         PacketFilter handovers = network.holdPackets(
                 matchFrom(firstPrimary, MessageCase.HANDOVER).and(Scenario::isBatchHandover));
         String key = writePayout();
@@ -127,6 +129,7 @@ class SendingTest extends Scenario {
     @SeededTest
     void waitsOutTheDeadlineOfABatchAfterTheSettingWasLowered(long seed) {
         start(seed, new ClusterConfig().set(Setting.SEND_DEADLINE_MS, 8_000));
+        dropRecorderQueries();
         PacketFilter handovers = network.holdPackets(
                 matchFrom(firstPrimary, MessageCase.HANDOVER).and(Scenario::isBatchHandover));
         String key = writePayout();
@@ -338,6 +341,11 @@ class SendingTest extends Scenario {
         operator.setOutboxPaused(0, paused);
         awaitMatch(actions);
         return actions.removeAndTakePackets();
+    }
+
+    /** Leaves the fence to the gateway and its deadline. A recorder would refuse the old batch's grant as well. */
+    private void dropRecorderQueries() {
+        network.dropPackets(packet -> packet.hasKind(MessageCase.GRANT_QUERY));
     }
 
     private PayoutRequest createReplacement(PayoutRequest original) {

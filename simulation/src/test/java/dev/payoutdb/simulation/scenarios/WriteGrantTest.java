@@ -114,6 +114,8 @@ class WriteGrantTest extends Scenario {
                         .getGrantReply()
                         .getGranted())
                 .isFalse();
+        // No primary asks about a pull that was never issued, so only a restart moves the window back.
+        restart(localRecorder);
     }
 
     @SeededTest
