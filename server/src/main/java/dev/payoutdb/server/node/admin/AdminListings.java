@@ -153,12 +153,14 @@ public final class AdminListings {
 
     /** Moves a cursor back to where this log diverges from the one that it was read from, after a forced failover. */
     private long findSurvivingIndex(ChangeListing listing) {
-        boolean isEpochLost = state.getLedgers().find(listing.getEpoch()) == null;
+        Ledger origin = state.getLedgers().find(listing.getEpoch());
+        // After an undeclared restore, the lost history may have used the same epoch.
+        boolean isEpochLost = origin == null || origin.getSupersedingEpoch() != 0;
         long sharedPosition = isEpochLost ? 0 : state.getApplied().getPosition();
         for (Ledger ledger : state.getLedgers().getAll()) {
             if (ledger.getEpoch() > listing.getEpoch()) {
                 sharedPosition = Math.min(sharedPosition, ledger.getEndPosition());
-            } else if (isEpochLost) {
+            } else if (isEpochLost && ledger.getSupersedingEpoch() == 0) {
                 // The lost epoch may have begun anywhere in the last epoch before it.
                 sharedPosition = ledger.getEndPosition();
             }

@@ -75,7 +75,7 @@ public final class PayRunHandler {
 
     private PayRunReply.Builder readTotals(String payRunId) {
         StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
-        PayRunReply.Builder reply = PayRunReply.newBuilder();
+        PayRunReply.Builder reply = readManifest(payRunId);
         return run == null ? reply : reply.setPayRun(run.toBuilder().clearOpenPage());
     }
 

@@ -110,6 +110,13 @@ public final class PayRunTable {
         return payRunId + '\0' + pageIndex;
     }
 
+    void recordReplacement(PayoutEvidence original, PayoutEvidence replacement) {
+        if (!original.getPayRunId().isEmpty() && original.getPayRunId().equals(replacement.getPayRunId())) {
+            StoredPayRun.Builder row = openForUpdate(original.getPayRunId()).row;
+            row.setReplacementCount(row.getReplacementCount() + 1);
+        }
+    }
+
     void cancelPayRun(String payRunId, Attribution requester) {
         StoredPayRun.Builder row = openForUpdate(payRunId).row;
         if (!row.hasCancelledBy()) {

@@ -38,6 +38,10 @@ final class PayoutUpdater {
         tables.payouts.add(evidence.getIdempotencyKey(), payout);
         tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
         tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
+        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
+        if (original != null) {
+            tables.payRuns.recordReplacement(original.getEvidence(), evidence);
+        }
         updateAggregates(PayoutSummary.ABSENT, payout, stamp);
     }
 

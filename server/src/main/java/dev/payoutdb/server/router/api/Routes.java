@@ -16,11 +16,17 @@ import dev.payoutdb.server.router.api.http.Route;
 import dev.payoutdb.server.router.api.http.Route.Access;
 import dev.payoutdb.server.router.api.http.StaticFiles;
 import dev.payoutdb.server.router.api.operator.AdminClient;
+import dev.payoutdb.server.router.api.operator.CancellationEndpoints;
+import dev.payoutdb.server.router.api.operator.ChangeFeedEndpoint;
 import dev.payoutdb.server.router.api.operator.ClusterEndpoints;
 import dev.payoutdb.server.router.api.operator.ExportEndpoints;
 import dev.payoutdb.server.router.api.operator.IncidentIndex;
+import dev.payoutdb.server.router.api.operator.IncidentPayRunEndpoint;
 import dev.payoutdb.server.router.api.operator.LedgerEndpoints;
 import dev.payoutdb.server.router.api.operator.ListEndpoints;
+import dev.payoutdb.server.router.api.operator.ManifestEndpoints;
+import dev.payoutdb.server.router.api.operator.PayRunEndpoints;
+import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
 import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
 import dev.payoutdb.server.router.api.operator.ShardEndpoints;
 import dev.payoutdb.server.router.api.payouts.ClientEndpoints;
@@ -51,6 +57,24 @@ final class Routes {
         table.addListRoutes(new ListEndpoints(client));
         table.addExportRoutes(new ExportEndpoints(client, incidents));
         table.addResolutionRoutes(new ResolutionEndpoints(client, router));
+        table.addCancellationRoutes(new CancellationEndpoints(client, router));
+        table.addReissueRoutes(new ReissueEndpoints(client, router));
+        table.addPayRunRoutes(new PayRunEndpoints(client));
+        table.addManifestRoutes(new ManifestEndpoints(client));
+        table.addGet(
+                "/v1/payout-changes",
+                CLIENT_READ,
+                new ChangeFeedEndpoint(client)::listChanges,
+                "start",
+                SHARD,
+                CURSOR,
+                LIMIT);
+        table.addGet(
+                "/v1/incidents/{id}/pay-runs",
+                OPERATOR_READ,
+                new IncidentPayRunEndpoint(client, incidents)::listPayRuns,
+                CURSOR,
+                LIMIT);
         table.addClusterRoutes(new ClusterEndpoints(environment, client));
         table.addGet("/v1/health", OPERATOR_READ, new HealthEndpoint(environment, health)::getHealth);
         table.addGet("/", PUBLIC, files::redirectToConsole);
@@ -98,9 +122,22 @@ final class Routes {
 
     private void addListRoutes(ListEndpoints endpoints) {
         addGet(
+                "/v1/pay-runs/{pay_run_id}/payouts",
+                CLIENT_READ,
+                endpoints::listPayRunPayouts,
+                "state",
+                "owed",
+                "conflict",
+                PARTIAL,
+                CURSOR,
+                LIMIT);
+        addGet(
                 "/v1/payouts",
                 OPERATOR_READ,
                 endpoints::listPayouts,
+                "pay_run_id",
+                "owed",
+                "conflict",
                 "state",
                 SHARD,
                 "after_position",
@@ -113,6 +150,8 @@ final class Routes {
                 "/v1/gap-ledgers/{id}/entries",
                 OPERATOR_READ,
                 endpoints::listLedgerEntries,
+                "owed",
+                "conflict",
                 "status",
                 "state",
                 STALENESS,
@@ -131,7 +170,16 @@ final class Routes {
     }
 
     private void addExportRoutes(ExportEndpoints endpoints) {
-        addGet("/v1/payout-export", OPERATOR_READ, endpoints::exportPayouts, "state", SHARD, FORMAT);
+        addGet(
+                "/v1/payout-export",
+                OPERATOR_READ,
+                endpoints::exportPayouts,
+                "pay_run_id",
+                "owed",
+                "conflict",
+                "state",
+                SHARD,
+                FORMAT);
         addGet("/v1/gap-ledgers/{id}/export", OPERATOR_READ, endpoints::exportLedger, "status", "state", FORMAT);
         addGet(
                 "/v1/incidents/{id}/export",
@@ -146,6 +194,31 @@ final class Routes {
     private void addResolutionRoutes(ResolutionEndpoints endpoints) {
         addPost("/v1/payouts/{idempotency_key}/resolve", OPERATOR_WRITE, endpoints::resolvePayout);
         addPost("/v1/payout-resolutions", OPERATOR_WRITE, endpoints::resolvePayouts);
+        addPost("/v1/payouts/{idempotency_key}/settle-conflict", OPERATOR_WRITE, endpoints::settleConflict);
+    }
+
+    private void addCancellationRoutes(CancellationEndpoints endpoints) {
+        addPost("/v1/payouts/{idempotency_key}/cancel", CLIENT_WRITE, endpoints::cancelPayout);
+        addPost("/v1/payout-cancellations", CLIENT_WRITE, endpoints::cancelPayouts);
+        addPost("/v1/payout-write-offs", OPERATOR_WRITE, endpoints::writeOffPayouts);
+    }
+
+    private void addReissueRoutes(ReissueEndpoints endpoints) {
+        addPost("/v1/payouts/{idempotency_key}/reissue", CLIENT_WRITE, endpoints::reissuePayout);
+        addPost("/v1/payout-reissues", CLIENT_WRITE, endpoints::reissuePayouts);
+    }
+
+    private void addPayRunRoutes(PayRunEndpoints endpoints) {
+        addGet("/v1/pay-runs/{pay_run_id}", CLIENT_READ, endpoints::getPayRun, PARTIAL);
+        addPost("/v1/pay-runs/{pay_run_id}/cancel", CLIENT_WRITE, endpoints::cancelPayRun);
+    }
+
+    private void addManifestRoutes(ManifestEndpoints endpoints) {
+        addGet("/v1/pay-runs/{pay_run_id}/manifest", CLIENT_READ, endpoints::getManifest);
+        addGet("/v1/pay-runs/{pay_run_id}/derived-key-count", CLIENT_READ, endpoints::countDerivedKeys);
+        addPost("/v1/pay-runs/{pay_run_id}/manifest/key-lookups", CLIENT_READ, endpoints::lookUpKeys);
+        addPost("/v1/pay-runs/{pay_run_id}/manifest/key-sets", CLIENT_WRITE, endpoints::addKeySet);
+        addPost("/v1/pay-runs/{pay_run_id}/manifest/keys", CLIENT_WRITE, endpoints::addKeys);
     }
 
     private void addClusterRoutes(ClusterEndpoints endpoints) {

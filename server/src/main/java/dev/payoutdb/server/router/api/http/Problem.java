@@ -8,7 +8,7 @@ import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.server.router.RouterError;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * An error reply, as RFC 9457 problem details. Throwing it while a request is handled sends it. It has no stack trace,
@@ -21,7 +21,7 @@ public final class Problem extends RuntimeException {
     private String ledgerId = "";
     private boolean outcomeUnknown;
     private long retryAfterMs;
-    private @Nullable Integer unavailableShard;
+    private List<Integer> unavailableShards = List.of();
 
     public Problem(ProblemCode code, String detail) {
         super(detail, null, false, false);
@@ -58,7 +58,12 @@ public final class Problem extends RuntimeException {
 
     @CanIgnoreReturnValue
     public Problem setUnavailableShard(int shard) {
-        unavailableShard = shard;
+        return setUnavailableShards(List.of(shard));
+    }
+
+    @CanIgnoreReturnValue
+    public Problem setUnavailableShards(List<Integer> shards) {
+        unavailableShards = shards;
         return this;
     }
 
@@ -99,9 +104,8 @@ public final class Problem extends RuntimeException {
         if (!ledgerId.isEmpty()) {
             json.writeStringField("ledger_id", ledgerId);
         }
-        if (unavailableShard != null) {
-            json.writeFieldName("unavailable_shards");
-            json.writeArray(new int[] {unavailableShard}, 0, 1);
+        if (!unavailableShards.isEmpty()) {
+            JsonValues.writeArray(json, "unavailable_shards", unavailableShards, (_, shard) -> json.writeNumber(shard));
         }
         json.writeEndObject();
     }

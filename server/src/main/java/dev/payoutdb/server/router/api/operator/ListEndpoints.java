@@ -1,9 +1,12 @@
 package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
@@ -11,6 +14,7 @@ import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.JsonValues;
+import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.Query;
 import dev.payoutdb.server.router.api.operator.ShardListing.Entry;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
@@ -37,6 +41,13 @@ public final class ListEndpoints {
                 .reply(payoutWriter::write);
     }
 
+    public void listPayRunPayouts(Exchange exchange) throws InvalidPayoutException {
+        PayoutListing filter = parseFilter(exchange.getQuery())
+                .setPayRunId(new PayRunCalls(client, exchange).getPayRunId())
+                .build();
+        ShardListing.createForQuery(exchange, client, new PayoutSource(filter)).reply(payoutWriter::write);
+    }
+
     public void listLedgerEntries(Exchange exchange) {
         LedgerId id = LedgerId.parse(
                 exchange.getPathParameter("id"), client.getTopology().getShardCount());
@@ -60,7 +71,16 @@ public final class ListEndpoints {
         PayoutListing.Builder filter = PayoutListing.newBuilder();
         query.getEnum("state", STATES).ifPresent(filter::setState);
         query.getEnum("status", LedgerWriter.STATUSES).ifPresent(filter::setGapStatus);
-        return filter;
+        String payRunId = query.getString("pay_run_id");
+        if (payRunId != null) {
+            try {
+                PayoutValidator.validatePayRunId(payRunId);
+            } catch (InvalidPayoutException e) {
+                throw Problem.from(e);
+            }
+            filter.setPayRunId(payRunId);
+        }
+        return filter.setOwed(query.getBoolean("owed")).setConflict(query.getBoolean("conflict"));
     }
 
     private static void writeAction(JsonGenerator json, ShardAction shardAction) throws IOException {
@@ -73,11 +93,22 @@ public final class ListEndpoints {
         JsonValues.writeAttributionFields(json, action.getAttribution());
         switch (action.getActionCase()) {
             case RESOLVE -> {
-                json.writeStringField("action", "resolve");
-                json.writeStringField("idempotency_key", action.getResolve().getIdempotencyKey());
+                writePayoutAction(json, "resolve", action.getResolve().getIdempotencyKey());
                 json.writeStringField(
                         "state", JsonValues.getLabel(action.getResolve().getState()));
                 json.writeStringField("bank_confirmation", action.getResolve().getBankConfirmation());
+            }
+            case SETTLE_CONFLICT -> {
+                ConflictSettlement settlement = action.getSettleConflict();
+                writePayoutAction(json, "settle_conflict", settlement.getIdempotencyKey());
+                json.writeStringField("bank_confirmation", settlement.getBankConfirmation());
+                json.writeBooleanField("receipts_reversed", settlement.getReceiptsReversed());
+            }
+            case CANCEL_IDEMPOTENCY_KEY -> writePayoutAction(json, "cancel", action.getCancelIdempotencyKey());
+            case WRITE_OFF_IDEMPOTENCY_KEY -> writePayoutAction(json, "write_off", action.getWriteOffIdempotencyKey());
+            case CANCEL_PAY_RUN_ID -> {
+                json.writeStringField("action", "cancel_pay_run");
+                json.writeStringField("pay_run_id", action.getCancelPayRunId());
             }
             case SET_OUTBOX_PAUSED ->
                 json.writeStringField("action", action.getSetOutboxPaused() ? "pause_outbox" : "resume_outbox");
@@ -116,6 +147,11 @@ public final class ListEndpoints {
         json.writeEndObject();
     }
 
+    private static void writePayoutAction(JsonGenerator json, String name, String idempotencyKey) throws IOException {
+        json.writeStringField("action", name);
+        json.writeStringField("idempotency_key", idempotencyKey);
+    }
+
     private static void writeLedgerAction(JsonGenerator json, String name, LedgerId id) throws IOException {
         json.writeStringField("action", name);
         json.writeStringField("ledger_id", id.toString());
@@ -125,7 +161,10 @@ public final class ListEndpoints {
         @Override
         public String getName() {
             return "payouts %d %d %d"
-                    .formatted(filter.getLedgerEpoch(), filter.getStateValue(), filter.getGapStatusValue());
+                            .formatted(filter.getLedgerEpoch(), filter.getStateValue(), filter.getGapStatusValue())
+                    + (filter.getOwed() ? " owed" : "")
+                    + (filter.getConflict() ? " conflict" : "")
+                    + (filter.getPayRunId().isEmpty() ? "" : " of " + filter.getPayRunId());
         }
 
         @Override

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.api.http.ApiLimits;
@@ -40,7 +42,8 @@ final class OperatorRequest {
     private final JsonNode object;
 
     private OperatorRequest(JsonNode object, List<String> knownFields) {
-        if (!object.isObject()
+        // A request without fields needs no body.
+        if (!(object.isObject() || (object.isMissingNode() && knownFields.isEmpty()))
                 || !object.properties().stream().allMatch(field -> knownFields.contains(field.getKey()))) {
             throw new Problem(
                     ProblemCode.INVALID_REQUEST, "Expected a JSON object with only the fields " + knownFields);
@@ -110,6 +113,19 @@ final class OperatorRequest {
             throw Problem.createInvalidField(field, "must be an array of strings");
         }
         return array.valueStream().map(JsonNode::textValue).toList();
+    }
+
+    /** Returns the valid keys in {@code idempotency_keys}. */
+    List<String> getIdempotencyKeys() throws InvalidPayoutException {
+        List<String> keys = getStrings("idempotency_keys");
+        if (keys.isEmpty() || keys.size() > ApiLimits.MAX_ITEM_COUNT) {
+            throw Problem.createInvalidField(
+                    "idempotency_keys", "must be an array of 1 to " + ApiLimits.MAX_ITEM_COUNT + " keys");
+        }
+        for (String key : keys) {
+            PayoutValidator.validateKey("idempotency_keys", key);
+        }
+        return keys;
     }
 
     long getLong(String field) {

@@ -23,6 +23,7 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +32,11 @@ import java.util.stream.Collectors;
 
 /** Formats payouts, one on each line, then their totals, and then a line with the SHA-256 digest of all bytes before it. */
 final class PayoutExport {
-    /** The last two columns are empty. An operator fills them in for {@code uncertain resolve}. */
+    /** {@code resolve_as} and {@code bank_confirmation} are empty. An operator fills them in for {@code uncertain resolve}. */
     private static final String[] COLUMNS = {
         "idempotency_key", "account_id", "amount", "currency", "status", "state", "receipt_id", "holder_name",
         "account_number", "reference", "ledger_ids", "sources", "shard", "version", "created_at", "resolve_as",
-        "bank_confirmation"
+        "bank_confirmation", "pay_run_id", "replaces", "replaced_by", "bank_code", "conflict"
     };
 
     enum Format {
@@ -192,7 +193,25 @@ final class PayoutExport {
                 Long.toString(payout.getVersion()),
                 Instant.ofEpochMilli(payout.getCreatedAtMs()).toString(),
                 "",
-                ""));
+                "",
+                CsvCells.quoteText(evidence.getPayRunId()),
+                CsvCells.quoteText(evidence.getReplaces()),
+                CsvCells.quoteText(payout.getReplacedBy()),
+                CsvCells.quoteText(
+                        payout.hasBankReturn() ? payout.getBankReturn().getCode() : payout.getDeclineCode()),
+                CsvCells.quoteText(describeConflicts(payout))));
+    }
+
+    private static String describeConflicts(StoredPayout payout) {
+        List<String> sentences = new ArrayList<>();
+        if (payout.getLateReceipt()) {
+            sentences.add("receipt_id=%s arrived after the payout was closed with another result."
+                    .formatted(payout.getReceiptId()));
+        }
+        payout.getConflictingReceiptsList()
+                .forEach(conflict ->
+                        sentences.add(conflict.getExplanation() + (conflict.getReversed() ? " It was reversed." : "")));
+        return String.join(" ", sentences);
     }
 
     private static String formatStatus(GapStatus status, String absentLabel) {

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router.api.payouts;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.payoutdb.core.json.PayoutJson;
@@ -68,7 +67,7 @@ public final class ClientEndpoints {
             router.submitPayouts(List.of(request), exchange.getToken(), exchange.createCallback(response -> {
                 exchange.setToken(response.token());
                 WrittenPayout written = Item.from(response.results().getFirst()).getOrThrow();
-                exchange.reply(written.replayed() ? 200 : 201, json -> writeWrittenPayout(json, written));
+                exchange.reply(written.replayed() ? 200 : 201, json -> payoutWriter.writeWritten(json, written));
             }));
         });
     }
@@ -93,7 +92,7 @@ public final class ClientEndpoints {
                 exchange,
                 items,
                 (requests, callback) -> router.submitPayouts(requests, exchange.getToken(), callback),
-                results -> Item.replyResults(exchange, results, this::writeWrittenPayout));
+                results -> Item.replyResults(exchange, results, payoutWriter::writeWritten));
     }
 
     private static Item<PayoutSubmission> readPayoutItem(JsonParser parser, Exchange exchange) throws IOException {
@@ -103,13 +102,6 @@ public final class ClientEndpoints {
         } catch (InvalidPayoutException e) {
             return Item.fail(Problem.from(e));
         }
-    }
-
-    private void writeWrittenPayout(JsonGenerator json, WrittenPayout written) throws IOException {
-        json.writeStartObject();
-        payoutWriter.writeFields(json, written.payout());
-        json.writeBooleanField("replayed", written.replayed());
-        json.writeEndObject();
     }
 
     public void getPayout(Exchange exchange) throws InvalidPayoutException {

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import java.io.IOException;
 import java.util.List;
@@ -29,6 +30,13 @@ public final class PayoutWriter {
     public void write(JsonGenerator json, StoredPayout payout) throws IOException {
         json.writeStartObject();
         writeFields(json, payout);
+        json.writeEndObject();
+    }
+
+    public void writeWritten(JsonGenerator json, WrittenPayout written) throws IOException {
+        json.writeStartObject();
+        writeFields(json, written.payout());
+        json.writeBooleanField("replayed", written.replayed());
         json.writeEndObject();
     }
 

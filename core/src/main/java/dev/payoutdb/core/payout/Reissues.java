@@ -1,0 +1,44 @@
+package dev.payoutdb.core.payout;
+
+import com.google.common.hash.Hashing;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayout;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+
+/** Derives the request that pays a failed payout again. It is a function of the original, so a repeated reissue is a replay. */
+public final class Reissues {
+    /** With its prefix, a key has 34 characters. ISO 20022 identifiers hold 35. */
+    private static final int HASH_DIGIT_COUNT = 26;
+
+    private Reissues() {}
+
+    /** Keys are permanent, so this format must never change. */
+    public static String deriveKey(String originalKey) {
+        return "reissue-"
+                + Hashing.sha256()
+                        .hashString(originalKey, StandardCharsets.UTF_8)
+                        .toString()
+                        .substring(0, HASH_DIGIT_COUNT);
+    }
+
+    /** Returns why {@code original} cannot be reissued. An earlier reissue is no obstacle. */
+    public static Optional<String> findRefusal(StoredPayout original) {
+        if (original.getBody().isEmpty()) {
+            return Optional.of(
+                    "The payout is unresolved, so its destination is unknown. Submit its original request again first.");
+        }
+        return original.getReplacedBy().equals(deriveKey(original.getEvidence().getIdempotencyKey()))
+                ? Optional.empty()
+                : PayoutOutcomes.findReplacementRefusal(original);
+    }
+
+    public static PayoutRequest createRequest(StoredPayout original) {
+        String originalKey = original.getEvidence().getIdempotencyKey();
+        return Protos.parse(PayoutRequest.parser(), original.getBody()).toBuilder()
+                .setIdempotencyKey(deriveKey(originalKey))
+                .setReplaces(originalKey)
+                .build();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.payoutdb.server.router.api.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import dev.payoutdb.server.router.api.http.Cursors;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** How far a reader of the change feed has come on each of its shards. It is compact, so that 400 shards fit a URL. */
+final class ChangeCursor {
+    /** The last change that was read, and the epoch in which it was read. */
+    record Entry(long epoch, long index) {}
+
+    private final int checksumSeed;
+    private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
+    private int pageCount;
+
+    ChangeCursor(String clusterId, List<Integer> shards) {
+        checksumSeed = (clusterId + shards).hashCode();
+        shards.forEach(shard -> entries.put(shard, new Entry(0, 0)));
+    }
+
+    Entry getEntry(int shard) {
+        return requireNonNull(entries.get(shard));
+    }
+
+    void setEntry(int shard, Entry entry) {
+        entries.put(shard, entry);
+    }
+
+    /** Returns the shards in the order for the next page. It rotates, so that a small limit starves none. */
+    List<Integer> rotateShards() {
+        List<Integer> shards = new ArrayList<>(entries.keySet());
+        pageCount = Math.floorMod(pageCount + 1, shards.size());
+        Collections.rotate(shards, pageCount);
+        return shards;
+    }
+
+    String encodeCursor() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        output.writeUInt32NoTag(pageCount);
+        for (Entry entry : entries.values()) {
+            output.writeUInt64NoTag(entry.epoch());
+            output.writeUInt64NoTag(entry.index());
+        }
+        output.writeFixed32NoTag(computeChecksum());
+        output.flush();
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
+    }
+
+    /** Refuses a cursor that is damaged, or is of another cluster or shard, because it would skip changes. */
+    void decodeCursor(String text) {
+        try {
+            CodedInputStream input =
+                    CodedInputStream.newInstance(Base64.getUrlDecoder().decode(text));
+            pageCount = input.readUInt32();
+            for (Map.Entry<Integer, Entry> entry : entries.entrySet()) {
+                entry.setValue(new Entry(input.readUInt64(), input.readUInt64()));
+            }
+            if (input.readFixed32() != computeChecksum() || !input.isAtEnd()) {
+                throw Cursors.createInvalidCursorProblem();
+            }
+        } catch (IOException | IllegalArgumentException _) {
+            throw Cursors.createInvalidCursorProblem();
+        }
+    }
+
+    private int computeChecksum() {
+        Hasher hasher = Hashing.crc32c().newHasher().putInt(checksumSeed);
+        entries.values().forEach(entry -> hasher.putLong(entry.epoch()).putLong(entry.index()));
+        return hasher.hash().asInt();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.payoutdb.server.router.api.operator;
+
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.PayRunReply;
+import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.server.router.api.http.Exchange;
+import io.vertx.core.Future;
+
+/** Sends the requests about the pay run that an exchange's path names. */
+final class PayRunCalls {
+    private final AdminClient client;
+    private final Exchange exchange;
+    private final String payRunId;
+
+    PayRunCalls(AdminClient client, Exchange exchange) throws InvalidPayoutException {
+        this.client = client;
+        this.exchange = exchange;
+        payRunId = exchange.getPathParameter("pay_run_id");
+        PayoutValidator.validatePayRunId(payRunId);
+    }
+
+    String getPayRunId() {
+        return payRunId;
+    }
+
+    /** Returns the shard that has the key sets of the run's manifest. */
+    int getManifestShard() {
+        return client.getTopology().getShardMap().getClaimShard(payRunId);
+    }
+
+    Future<PayRunReply> readTotals(int shard) {
+        return sendRequest(shard, PayRunRequest.newBuilder().setReadTotals(PayRunRequest.Read.getDefaultInstance()));
+    }
+
+    Future<PayRunReply> sendRequest(int shard, PayRunRequest.Builder request) {
+        return sendRequest(shard, request, AdminClient.TIMEOUT_MS);
+    }
+
+    Future<PayRunReply> sendRequest(int shard, PayRunRequest.Builder request, long timeoutMs) {
+        AdminRequest adminRequest = AdminRequest.newBuilder()
+                .setPayRun(request.setPayRunId(payRunId))
+                .build();
+        return client.sendInSession(exchange, shard, adminRequest, timeoutMs).map(reply -> {
+            client.recordShown(exchange, shard, reply);
+            return reply.getPayRun();
+        });
+    }
+}

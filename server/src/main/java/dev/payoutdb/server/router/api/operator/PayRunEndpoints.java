@@ -1,0 +1,76 @@
+package dev.payoutdb.server.router.api.operator;
+
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.proto.PayRunReply;
+import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Problem;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.Optional;
+
+/** Sums and cancels pay runs, whose payouts are spread over all shards. */
+public final class PayRunEndpoints {
+    /** The sweep goes on after this timeout, and a repeated request waits for the same sweep. */
+    private static final long CANCELLATION_TIMEOUT_MS = 7_000;
+
+    private final AdminClient client;
+
+    public PayRunEndpoints(AdminClient client) {
+        this.client = client;
+    }
+
+    public void getPayRun(Exchange exchange) throws InvalidPayoutException {
+        PayRunCalls calls = new PayRunCalls(client, exchange);
+        boolean allowsPartial = exchange.getQuery().getBoolean("allow_partial");
+        exchange.continueAfter(ShardReplies.askAllShards(client, calls::readTotals), shards -> {
+            Optional<Problem> problem = shards.findProblem("the pay run cannot be summed");
+            if (problem.isPresent() && !allowsPartial) {
+                throw problem.get();
+            }
+            PayRunView view = new PayRunView(calls.getPayRunId(), shards);
+            if (view.isProvenAbsent()) {
+                throw PayRunView.createNotFound();
+            }
+            exchange.replyObject(view::writeFields);
+        });
+    }
+
+    public void cancelPayRun(Exchange exchange) throws InvalidPayoutException {
+        PayRunCalls calls = new PayRunCalls(client, exchange);
+        OperatorRequest.readAttribution(exchange, attribution -> {
+            Future<ShardReplies<PayRunReply>> cancellation = refuseUnknownPayRun(calls)
+                    .compose(_ -> ShardReplies.askAllShards(
+                            client,
+                            shard -> calls.sendRequest(
+                                    shard,
+                                    PayRunRequest.newBuilder().setCancel(attribution),
+                                    CANCELLATION_TIMEOUT_MS)));
+            exchange.continueAfter(cancellation, shards -> {
+                Optional<Problem> problem =
+                        shards.findProblem("the pay run is stopped only on the others. Send the request again");
+                if (problem.isPresent()) {
+                    throw problem.get().markOutcomeUnknown();
+                }
+                exchange.replyObject(new PayRunView(calls.getPayRunId(), shards)::writeFields);
+            });
+        });
+    }
+
+    /** A mistyped ID must not look like a stopped run. The first shard that knows the run ends the wait. */
+    private Future<Void> refuseUnknownPayRun(PayRunCalls calls) {
+        Promise<Void> known = Promise.promise();
+        ShardReplies.askAllShards(
+                        client,
+                        shard -> calls.readTotals(shard).onSuccess(reply -> {
+                            if (PayRunView.isKnown(reply)) {
+                                known.tryComplete();
+                            }
+                        }))
+                .onFailure(known::tryFail)
+                .onSuccess(shards ->
+                        known.tryFail(shards.findProblem("the pay run cannot be found, and nothing was cancelled")
+                                .orElseGet(PayRunView::createNotFound)));
+        return known.future();
+    }
+}

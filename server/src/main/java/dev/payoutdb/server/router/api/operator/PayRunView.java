@@ -1,0 +1,97 @@
+package dev.payoutdb.server.router.api.operator;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.payout.Totals;
+import dev.payoutdb.core.proto.ManifestKeySet;
+import dev.payoutdb.core.proto.PayRunReply;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.server.router.api.http.JsonValues;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** A pay run, summed over the shards that answered. */
+record PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
+    static boolean isKnown(PayRunReply reply) {
+        return reply.hasPayRun() || reply.getManifest().getVersion() > 0;
+    }
+
+    static Problem createNotFound() {
+        return new Problem(ProblemCode.NOT_FOUND, "No payout or manifest has this pay_run_id.");
+    }
+
+    boolean isProvenAbsent() {
+        return shards.refusals().isEmpty() && shards.replies().values().stream().noneMatch(PayRunView::isKnown);
+    }
+
+    void writeFields(JsonGenerator json) throws IOException {
+        List<Total> totals = sumTotals(StoredPayRun::getTotalsList);
+        List<Total> owedTotals = sumTotals(StoredPayRun::getOwedTotalsList);
+        long payoutCount = sumCounts(StoredPayRun::getPayoutCount);
+        long replacementCount = sumCounts(StoredPayRun::getReplacementCount);
+        long withdrawnCount = sumCounts(StoredPayRun::getWithdrawnCount);
+        long conflictCount = sumCounts(StoredPayRun::getConflictCount);
+        long movedCount = sumCounts(StoredPayRun::getReplacedCount) - replacementCount;
+        long missingCount = Math.max(0, findLargestKeyCount() - (payoutCount - replacementCount));
+        boolean isComplete = shards.refusals().isEmpty();
+        json.writeStringField("pay_run_id", payRunId);
+        json.writeBooleanField(
+                "settled",
+                isComplete
+                        && totals.stream()
+                                .noneMatch(total -> total.getState() == PayoutState.PENDING
+                                        || total.getState() == PayoutState.UNCERTAIN));
+        json.writeBooleanField(
+                "fully_paid",
+                isComplete
+                        && payoutCount > 0
+                        && owedTotals.isEmpty()
+                        && withdrawnCount + conflictCount + movedCount + missingCount == 0);
+        json.writeNumberField("payout_count", payoutCount);
+        json.writeNumberField("replacement_count", replacementCount);
+        json.writeNumberField("replaced_elsewhere_count", movedCount);
+        json.writeNumberField("withdrawn_count", withdrawnCount);
+        json.writeNumberField("conflict_count", conflictCount);
+        JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
+        JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
+        JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
+        JsonValues.writeAttribution(
+                json,
+                "cancellation",
+                streamParts()
+                        .filter(StoredPayRun::hasCancelledBy)
+                        .findFirst()
+                        .orElseGet(StoredPayRun::getDefaultInstance)
+                        .getCancelledBy());
+        json.writeBooleanField("cancelled", isComplete && streamParts().allMatch(StoredPayRun::hasCancelledBy));
+        shards.writeUnavailableShards(json);
+    }
+
+    private Stream<StoredPayRun> streamParts() {
+        return shards.replies().values().stream().map(PayRunReply::getPayRun);
+    }
+
+    private long sumCounts(ToLongFunction<StoredPayRun> counter) {
+        return streamParts().mapToLong(counter).sum();
+    }
+
+    private List<Total> sumTotals(Function<StoredPayRun, List<Total>> selector) {
+        return Totals.mergeGroups(
+                streamParts().map(selector).flatMap(List::stream).toList());
+    }
+
+    /** Files may overlap, so the run has at least as many keys as its largest. */
+    private long findLargestKeyCount() {
+        return shards.replies().values().stream()
+                .flatMap(reply -> reply.getManifest().getKeySetsList().stream())
+                .mapToLong(ManifestKeySet::getKeyCount)
+                .max()
+                .orElse(0);
+    }
+}
