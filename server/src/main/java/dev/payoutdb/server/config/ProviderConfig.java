@@ -1,5 +1,10 @@
 package dev.payoutdb.server.config;
 
+import dev.payoutdb.core.topology.ProviderSpec;
+import java.net.URI;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +14,57 @@ import org.jspecify.annotations.Nullable;
  * @param adapter the name of a bank adapter on the class path, or null for the HTTP adapter
  * @param allowPlainHttp permits an {@code http} URL off loopback, which sends the bank credential and account numbers
  *     unencrypted. It is meant for the simulated provider on a test network.
+ * @param tokenFile the name of the credential's file in each gateway's secrets directory, or null for {@code bank-token}
+ * @param sameBankUrls other URLs that an operator declares to be this bank, with the same receipt log
+ * @param retired other banks that got batches earlier, and whose receipts the gateways must still read
  */
 public record ProviderConfig(
         String url,
         int maxPayoutsPerRequest,
         int maxRequestsPerSecond,
         @Nullable String adapter,
-        @Nullable Boolean allowPlainHttp) {
+        @Nullable Boolean allowPlainHttp,
+        @Nullable String tokenFile,
+        @Nullable List<String> sameBankUrls,
+        @Nullable List<ProviderConfig> retired) {
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
-        this(url, maxPayoutsPerRequest, maxRequestsPerSecond, null, null);
+        this(url, maxPayoutsPerRequest, maxRequestsPerSecond, null, null, null, null, null);
+    }
+
+    /** Returns the ID by which pulls, batches and receipt reads name this provider. */
+    public String formatId() {
+        return formatId(url);
+    }
+
+    private String formatId(String bankUrl) {
+        URI uri = URI.create(bankUrl);
+        int defaultPort = uri.getScheme().equals("https") ? 443 : 80;
+        return (adapter == null || adapter.equals("http") ? "" : adapter.replaceAll("\\s", "_") + "+")
+                + uri.getScheme() + "://" + uri.getHost().toLowerCase(Locale.ROOT)
+                + (uri.getPort() == -1 || uri.getPort() == defaultPort ? "" : ":" + uri.getPort())
+                + uri.getRawPath().replaceFirst("/+$", "") + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
+    }
+
+    /** Returns this provider, and then the retired ones. */
+    public List<ProviderConfig> listWithRetired() {
+        return Stream.concat(Stream.of(this), Stream.ofNullable(retired).flatMap(List::stream))
+                .toList();
+    }
+
+    List<String> listSameBankIds() {
+        return Stream.concat(Stream.of(url), Stream.ofNullable(sameBankUrls).flatMap(List::stream))
+                .map(this::formatId)
+                .distinct()
+                .toList();
+    }
+
+    ProviderSpec toSpec() {
+        return new ProviderSpec(
+                formatId(),
+                listWithRetired().stream()
+                        .map(ProviderConfig::listSameBankIds)
+                        .filter(ids -> ids.size() > 1)
+                        .toList(),
+                listWithRetired().stream().skip(1).map(ProviderConfig::formatId).toList());
     }
 }

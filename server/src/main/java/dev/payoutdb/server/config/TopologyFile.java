@@ -80,7 +80,8 @@ public record TopologyFile(
                 shardWitnessGroups,
                 processes.stream().map(ProcessConfig::toSpec).toList(),
                 signOff == SignOffPolicy.MANUAL,
-                overrides);
+                overrides,
+                provider.toSpec());
     }
 
     public Optional<ProcessConfig> findProcess(String name) {

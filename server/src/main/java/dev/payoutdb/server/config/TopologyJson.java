@@ -45,12 +45,23 @@ final class TopologyJson {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .build();
 
+    private static final JsonMapper COMPLETE_MAPPER = MAPPER.copy()
+            .rebuild()
+            .defaultPropertyInclusion(
+                    JsonInclude.Value.construct(JsonInclude.Include.ALWAYS, JsonInclude.Include.ALWAYS))
+            .build();
+
     private TopologyJson() {}
 
     static String serialize(TopologyFile file) throws IOException {
         ObjectNode root = MAPPER.createObjectNode().put(VERSION_FIELD, FORMAT_VERSION);
         root.setAll(MAPPER.<ObjectNode>valueToTree(file));
         return MAPPER.writeValueAsString(root) + "\n";
+    }
+
+    /** Returns {@code value} as a tree that also has its unset fields. */
+    static JsonNode toCompleteTree(Object value) {
+        return COMPLETE_MAPPER.valueToTree(value);
     }
 
     static TopologyFile parse(byte[] json) throws IOException {

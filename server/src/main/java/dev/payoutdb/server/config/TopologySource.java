@@ -57,11 +57,8 @@ public final class TopologySource {
 
     /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. Its revocations apply even then. */
     public synchronized void update(TopologyFile next) {
+        addRevocations(next);
         TopologyFile previous = current.file();
-        for (String serialNumber : next.revokedCertificates()) {
-            previous = previous.withRevokedCertificate(serialNumber);
-        }
-        current = Version.create(previous);
         checkUnchanged("cluster_id", previous.clusterId(), next.clusterId());
         checkUnchanged(
                 "the shard count",
@@ -70,14 +67,21 @@ public final class TopologySource {
         checkUnchanged("shard_witness_groups", previous.shardWitnessGroups(), next.shardWitnessGroups());
         for (ProcessConfig process : previous.processes()) {
             String field = "processes[" + process.name() + "]";
-            ProcessConfig successor = next.findProcess(process.name())
-                    .orElseThrow(() -> new ConfigurationException(
-                            field + " cannot be removed while the cluster runs, because its peers refer to it"));
+            ProcessConfig successor = next.findProcess(process.name()).orElse(process);
             checkUnchanged(field + ".kind", process.kind(), successor.kind());
             checkUnchanged(field + ".shard", process.shard(), successor.shard());
             checkUnchanged(field + ".witness_group", process.witnessGroup(), successor.witnessGroup());
         }
         current = Version.create(next);
+    }
+
+    /** Adopts only the revoked certificates of {@code next}. */
+    public synchronized void addRevocations(TopologyFile next) {
+        TopologyFile file = current.file();
+        for (String serialNumber : next.revokedCertificates()) {
+            file = file.withRevokedCertificate(serialNumber);
+        }
+        current = Version.create(file);
     }
 
     private static void checkUnchanged(String field, @Nullable Object previous, @Nullable Object next) {

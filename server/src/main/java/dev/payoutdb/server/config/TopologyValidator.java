@@ -95,24 +95,53 @@ final class TopologyValidator {
     }
 
     private void checkProvider() {
-        ProviderConfig provider = requireField("provider", file.provider());
+        List<ProviderConfig> providers =
+                requireField("provider", file.provider()).listWithRetired();
+        Set<String> ids = new HashSet<>();
+        for (int index = 0; index < providers.size(); index++) {
+            String field = index == 0 ? "provider" : "provider.retired[" + (index - 1) + "]";
+            ProviderConfig provider = requireField(field, providers.get(index));
+            checkProvider(field + ".", provider);
+            checkField(
+                    index == 0 || provider.retired() == null, field + ".retired", "is allowed only in provider itself");
+            if (provider.tokenFile() != null) {
+                checkName(field + ".token_file", provider.tokenFile());
+            }
+            for (String url : Objects.requireNonNullElse(provider.sameBankUrls(), List.<String>of())) {
+                checkField(
+                        hasHost(url), field + ".same_bank_urls", "expected URLs with a scheme and a host, was " + url);
+            }
+            provider.listSameBankIds()
+                    .forEach(id -> checkField(ids.add(id), field, id + " is also a URL of an earlier provider"));
+        }
+    }
+
+    private static boolean hasHost(@Nullable String url) {
+        try {
+            return url != null && new URI(url).getHost() != null && new URI(url).isAbsolute();
+        } catch (URISyntaxException _) {
+            return false;
+        }
+    }
+
+    private static void checkProvider(String prefix, ProviderConfig provider) {
         URI url;
         try {
-            url = new URI(requireField("provider.url", provider.url()));
+            url = new URI(requireField(prefix + "url", provider.url()));
         } catch (URISyntaxException e) {
-            throw new ConfigurationException("provider.url: " + e.getReason(), e);
+            throw new ConfigurationException(prefix + "url: " + e.getReason(), e);
         }
         boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
-        checkField(isHttp && url.getHost() != null, "provider.url", "must be an http or https URL with a host");
-        checkField(url.getUserInfo() == null, "provider.url", "must not contain a credential");
+        checkField(isHttp && url.getHost() != null, prefix + "url", "must be an http or https URL with a host");
+        checkField(url.getUserInfo() == null, prefix + "url", "must not contain a credential");
         boolean isProtected = url.getScheme().equals("https")
                 || new Address(url.getHost().replaceAll("[\\[\\]]", ""), 1).isLoopback();
         checkField(
                 isProtected || Objects.equals(provider.allowPlainHttp(), true),
-                "provider.url",
+                prefix + "url",
                 "must use https unless its host is loopback. For the simulated provider, set allow_plain_http");
-        checkRange("provider.max_payouts_per_request", provider.maxPayoutsPerRequest(), 1, 100_000);
-        checkRange("provider.max_requests_per_second", provider.maxRequestsPerSecond(), 0, 1_000_000);
+        checkRange(prefix + "max_payouts_per_request", provider.maxPayoutsPerRequest(), 1, 100_000);
+        checkRange(prefix + "max_requests_per_second", provider.maxRequestsPerSecond(), 0, 1_000_000);
     }
 
     private void checkProcesses() {

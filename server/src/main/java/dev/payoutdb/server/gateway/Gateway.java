@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchReport;
+import dev.payoutdb.core.proto.ConfigurationReport;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.FinalPullList;
 import dev.payoutdb.core.proto.Handover;
@@ -15,6 +16,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
@@ -179,6 +181,7 @@ public final class Gateway {
             case RECEIPT_READ -> handleReceiptRead(peer, envelope);
             case RECORDER_PROBE_REPLY -> recorders.handleProbeReply(peer, envelope.getRecorderProbeReply());
             case GRANT_REPLY -> grants.handleGrantReply(peer, envelope);
+            case CONFIGURATION_QUERY -> handleConfigurationQuery(peer, envelope);
             case NODE_STATUS -> {
                 NodeStatus status = envelope.getNodeStatus();
                 puller.observePrimary(status.getEpoch(), status.getPrimary());
@@ -186,6 +189,22 @@ public final class Gateway {
             }
             default -> LOG.debug("Ignored message={} from peer={}", envelope.getMessageCase(), peer);
         }
+    }
+
+    private void handleConfigurationQuery(String peer, Envelope request) {
+        channels.setProviderInForce(
+                request.getShard(), request.getConfigurationQuery().getProvider());
+        ConfigurationReport.Builder report = AgreedFields.createReport(environment.getTopology(), request.getShard())
+                .clearFields()
+                .addAllReadyProviders(phase == Phase.RUNNING ? channels.listReadyProviders() : List.of());
+        channels.getOpenChannels().forEach(channel -> report.addOpenProviders(channel.getProviderId()));
+        environment
+                .network()
+                .send(
+                        peer,
+                        Protos.createReply(request)
+                                .setConfigurationReport(report)
+                                .build());
     }
 
     private void handleHandover(ShardPuller puller, String peer, Handover handover) {

@@ -70,6 +70,7 @@ final class ProviderChannels {
 
     void setProviderInForce(int shard, String providerId) {
         providersInForce.put(shard, providerId);
+        source.recordUse(providerId);
     }
 
     /** Returns the channel of the provider that this gateway's topology names. */
@@ -84,6 +85,7 @@ final class ProviderChannels {
 
     /** Returns a channel to the bank that has {@code providerIds}, or the default one if the list is empty. */
     Optional<ProviderChannel> findChannel(List<String> providerIds) {
+        providerIds.forEach(source::recordUse);
         return providerIds.isEmpty() || providerIds.contains(defaultProviderId)
                 ? Optional.of(getDefault())
                 : providerIds.stream()

@@ -3,15 +3,12 @@ package dev.payoutdb.server.process;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.security.Pem;
 import dev.payoutdb.server.security.ProcessSecrets;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -19,6 +16,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reports the expiry of a certificate that a process has loaded, as a gauge and as a condition. */
@@ -30,28 +28,32 @@ record CertificateExpiry(String processName, String purpose, Instant expiry, Ins
     /** Covers the transport certificate, its authority and, if the process serves HTTPS, that certificate. */
     static void registerAll(ProcessContext context) {
         ProcessSecrets secrets = context.secrets();
-        register(context, "transport", readExpiries(secrets.getCertificate()).getFirst());
-        register(context, "authority", Collections.max(readExpiries(secrets.getAuthorityCertificate())));
+        register(context, "transport", context.identity()::getCertificateExpiry);
+        register(context, "authority", context.identity()::getAuthorityExpiry);
         if (Stream.of(context.config().apiAddress(), context.config().monitoringAddress())
                 .anyMatch(address -> address != null && !address.isLoopback())) {
-            register(context, "https", Collections.min(readExpiries(secrets.getHttpsCertificate())));
+            Instant httpsExpiry = Collections.min(readExpiries(secrets.getHttpsCertificate()));
+            register(context, "https", () -> httpsExpiry);
         }
     }
 
-    private static void register(ProcessContext context, String purpose, Instant expiry) {
-        Gauge.builder("payoutdb.certificate.expiry.time.seconds", expiry::getEpochSecond)
+    private static void register(ProcessContext context, String purpose, Supplier<Instant> expiry) {
+        Gauge.builder(
+                        "payoutdb.certificate.expiry.time.seconds",
+                        () -> expiry.get().getEpochSecond())
                 .description("When a certificate that the process has loaded expires, in Unix time.")
                 .tag("purpose", purpose)
                 .register(context.metrics());
         context.conditions()
-                .addSource(new CertificateExpiry(context.config().name(), purpose, expiry, InstantSource.system()));
+                .addSource(sink -> new CertificateExpiry(
+                                context.config().name(), purpose, expiry.get(), InstantSource.system())
+                        .reportConditions(sink));
     }
 
     private static List<Instant> readExpiries(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
-            return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-                    .map(certificate ->
-                            ((X509Certificate) certificate).getNotAfter().toInstant())
+        try {
+            return Pem.readCertificates(file).stream()
+                    .map(certificate -> certificate.getNotAfter().toInstant())
                     .toList();
         } catch (IOException | GeneralSecurityException e) {
             throw new ConfigurationException("Cannot read the certificate %s: %s".formatted(file, e), e);

@@ -20,27 +20,27 @@ final class GatewayService implements Service {
     private final LoopRuntime runtime;
     private final OpenReceipts openReceipts;
     private final KeyValueStore receipts;
-    private final BankProvider provider;
+    private final ProviderAdapters providers;
     private final Gateway gateway;
 
     GatewayService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
         Environment environment = runtime.getEnvironment();
-        provider = openProvider(context, environment.loop());
+        providers = new ProviderAdapters(
+                context, environment.loop(), config -> openProvider(context, config, environment.loop()));
         openReceipts = new OpenReceipts(context, directory);
         receipts = openReceipts.getStore();
-        gateway = runtime.call(() -> new Gateway(environment, provider, receipts));
+        gateway = runtime.call(() -> new Gateway(environment, providers, receipts));
         runtime.start(gateway::start);
     }
 
-    private static BankProvider openProvider(ProcessContext context, EventLoop loop) {
-        ProviderConfig config = context.topologySource().getFile().provider();
+    private static BankProvider openProvider(ProcessContext context, ProviderConfig config, EventLoop loop) {
         try {
             return BankProviderFactory.openProvider(
                     new BankProviderConfig(
                             Objects.requireNonNullElse(config.adapter(), BankProviderConfig.DEFAULT_ADAPTER),
                             URI.create(config.url()),
-                            context.secrets().readBankToken(),
+                            context.secrets().readBankToken(config.tokenFile()),
                             new BankProvider.Limits(config.maxPayoutsPerRequest(), config.maxRequestsPerSecond())),
                     loop);
         } catch (IllegalArgumentException e) {
@@ -60,7 +60,12 @@ final class GatewayService implements Service {
 
     @Override
     public boolean isReady() {
-        return provider.isReady();
+        return providers.getProviders().firstEntry().getValue().isReady();
+    }
+
+    @Override
+    public void reload() {
+        providers.reload();
     }
 
     @Override
@@ -69,7 +74,7 @@ final class GatewayService implements Service {
         runtime.run(() -> gateway.stop(() -> drained.complete(null)));
         drained.join();
         runtime.stop(() -> {});
-        provider.close();
+        providers.getProviders().values().forEach(BankProvider::close);
         receipts.close();
     }
 }

@@ -74,9 +74,17 @@ public final class ServerProcess {
                             .formatted(secrets.getCertificate(), name));
         }
         ProcessMetrics.register(metrics);
-        new ServerProcess(config, openDataDirectory(dataDirectory, file, config))
-                .startProcess(topologySource, secrets, metrics);
-        new TopologyReloader(topologyPath, topologySource, metrics).run();
+        ServerProcess process = new ServerProcess(config, openDataDirectory(dataDirectory, file, config));
+        TopologyReloader reloader =
+                new TopologyReloader(topologyPath, topologySource, config, process.conditions, metrics);
+        TlsIdentity identity = new TlsIdentity(secrets);
+        SecretsReloader secretsReloader =
+                new SecretsReloader(config, secrets, topologySource, identity, process.conditions);
+        Service service = process.startProcess(topologySource, secrets, identity, metrics);
+        reloader.run(() -> {
+            secretsReloader.reloadIfChanged();
+            service.reload();
+        });
     }
 
     private static @Nullable DataDirectory openDataDirectory(
@@ -90,7 +98,11 @@ public final class ServerProcess {
         return DataDirectory.open(path, file, config);
     }
 
-    private void startProcess(TopologySource topologySource, ProcessSecrets secrets, PrometheusMeterRegistry metrics) {
+    private Service startProcess(
+            TopologySource topologySource,
+            ProcessSecrets secrets,
+            TlsIdentity identity,
+            PrometheusMeterRegistry metrics) {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltOnError(error));
         MonitoringServer monitoring = new MonitoringServer(metrics);
         if (config.monitoringAddress() != null) {
@@ -103,17 +115,11 @@ public final class ServerProcess {
         ExecutorService blockingExecutor = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("blocking-", 0).daemon().factory());
         ProcessContext context = new ProcessContext(
-                config,
-                topologySource,
-                secrets,
-                new TlsIdentity(secrets),
-                metrics,
-                conditions,
-                blockingExecutor,
-                this::haltOnError);
+                config, topologySource, secrets, identity, metrics, conditions, blockingExecutor, this::haltOnError);
         CertificateExpiry.registerAll(context);
+        Service service;
         try {
-            Service service = startService(context);
+            service = startService(context);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(service, monitoring), "shutdown"));
             monitoring.setService(service);
             if (directory != null) {
@@ -126,6 +132,7 @@ public final class ServerProcess {
             throw e;
         } catch (RuntimeException | Error e) {
             haltOnError(e);
+            throw e;
         }
         LOG.info(
                 "Started: version={} cluster_id={} site={} pid={}",
@@ -133,6 +140,7 @@ public final class ServerProcess {
                 topologySource.getFile().clusterId(),
                 config.site(),
                 ProcessHandle.current().pid());
+        return service;
     }
 
     private Service startService(ProcessContext context) {

@@ -15,6 +15,9 @@ interface Service {
         return List.of();
     }
 
+    /** Applies the present topology and secrets. It is called every few seconds, off the event loops, and may block. */
+    default void reload() {}
+
     /** Stops in order and closes the stores, blocking. */
     void stop();
 }

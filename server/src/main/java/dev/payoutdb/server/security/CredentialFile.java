@@ -87,10 +87,7 @@ public final class CredentialFile {
 
     /** Reads the credentials, and throws if the file is missing, malformed or accessible to other users. */
     public List<Credential> read() throws IOException {
-        String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
-        if (!permissions.endsWith("------")) {
-            throw new IOException("%s has permissions=%s. Run: chmod 600 %s".formatted(path, permissions, path));
-        }
+        SecretFiles.checkPermissions(path);
         try {
             JsonNode root = JSON.readTree(Files.readAllBytes(path));
             checkArgument(root.path("version").asInt() == FORMAT_VERSION, "version must be %s", FORMAT_VERSION);
@@ -114,6 +111,7 @@ public final class CredentialFile {
         try (FileChannel lockFile =
                 FileChannel.open(lockPath, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), OWNER_ONLY)) {
             lockFile.lock();
+            DurableFiles.inheritOwner(lockPath, path);
             List<Credential> credentials = Files.exists(path) ? read() : new ArrayList<>();
             change.accept(credentials);
             writeCredentials(credentials);

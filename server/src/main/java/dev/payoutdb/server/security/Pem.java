@@ -11,6 +11,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 
 /**
  * Reads and writes PEM with the JDK alone. Given a key file, Netty would load Bouncy Castle's provider, which adds 800
@@ -22,6 +23,20 @@ public final class Pem {
     public static X509Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
         try (InputStream input = Files.newInputStream(file)) {
             return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        }
+    }
+
+    /** Reads every certificate of {@code file}, which must have one. */
+    public static List<X509Certificate> readCertificates(Path file) throws IOException, GeneralSecurityException {
+        try (InputStream input = Files.newInputStream(file)) {
+            List<X509Certificate> certificates =
+                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                            .map(X509Certificate.class::cast)
+                            .toList();
+            if (certificates.isEmpty()) {
+                throw new GeneralSecurityException(file + " has no certificate");
+            }
+            return certificates;
         }
     }
 

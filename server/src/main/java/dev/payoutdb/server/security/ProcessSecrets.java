@@ -2,13 +2,14 @@ package dev.payoutdb.server.security;
 
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.config.ConfigurationException;
-import dev.payoutdb.storage.disk.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /** The files in one process's secrets directory. Certificates and keys are PEM, and keys are PKCS#8. */
 public record ProcessSecrets(Path directory) {
@@ -56,9 +57,16 @@ public record ProcessSecrets(Path directory) {
         return directory.resolve("bank-token");
     }
 
-    public String readBankToken() {
+    /** Reads the credential in {@code fileName}, or in the default file if that is null. */
+    public String readBankToken(@Nullable String fileName) {
+        Path file = fileName == null ? getBankTokenFile() : directory.resolve(fileName);
         try {
-            return Files.readString(getBankTokenFile()).strip();
+            SecretFiles.checkPermissions(file);
+            String token = Files.readString(file).strip();
+            if (token.isEmpty()) {
+                throw new IOException(file + " is empty");
+            }
+            return token;
         } catch (IOException e) {
             throw new ConfigurationException(
                     "Cannot read the bank credential: %s. Run 'payoutdb init --bank-token-file FILE'.".formatted(e), e);
@@ -73,16 +81,22 @@ public record ProcessSecrets(Path directory) {
         }
     }
 
-    /** Checks that the directory is private, and that its certificate is valid for {@code processName}. */
+    /** Checks that the secrets are private, and that the certificate is valid for {@code processName}. */
     public X509Certificate verify(Topology topology, String processName) {
         if (!Files.isRegularFile(getCertificate())) {
             throw new ConfigurationException("%s does not exist. Run 'payoutdb init', and copy the secrets of %s there."
                     .formatted(getCertificate(), processName));
         }
         try {
-            if (Directories.isAccessibleToOthers(directory)) {
-                throw new ConfigurationException(
-                        "Other users can access %s. Run 'chmod 700' on it.".formatted(directory));
+            for (Path file : List.of(
+                    getPrivateKey(),
+                    getHttpsPrivateKey(),
+                    getZooKeeperKeyStore(),
+                    getCredentialFile(),
+                    getBankTokenFile())) {
+                if (Files.exists(file)) {
+                    SecretFiles.checkPermissions(file);
+                }
             }
             X509Certificate certificate = readCertificate();
             certificate.checkValidity();
@@ -93,7 +107,8 @@ public record ProcessSecrets(Path directory) {
             }
             return certificate;
         } catch (IOException | GeneralSecurityException e) {
-            throw new ConfigurationException("Cannot use the certificate %s: %s".formatted(getCertificate(), e), e);
+            throw new ConfigurationException(
+                    "Cannot use the certificate %s or its secrets: %s".formatted(getCertificate(), e), e);
         }
     }
 }

@@ -207,7 +207,7 @@ public final class NettyNetwork implements Network {
     }
 
     boolean isRevoked(X509Certificate certificate) {
-        return topologySource.isRevoked(certificate);
+        return topologySource.isRevoked(certificate) || !identity.isStillTrusted(certificate);
     }
 
     boolean canDial(String peer) {
@@ -255,9 +255,11 @@ public final class NettyNetwork implements Network {
 
     void deliver(String peer, String senderName, Envelope envelope) {
         Topology topology = getTopology();
-        ProcessSpec sender = topology.getProcess(senderName);
+        // A connection can outlast the removal of its process from the topology.
+        ProcessSpec sender = topology.findProcess(senderName).orElse(null);
         Receiver target = envelope.hasHealthQuery() || envelope.hasHealthReport() ? healthReceiver : receiver;
-        if (!MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)) {
+        if (sender == null
+                || !MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)) {
             metrics.recordDrop(DropReason.UNAUTHORIZED);
             logWarning("Dropped an unauthorized message: peer=%s type=%s shard=%s"
                     .formatted(peer, envelope.getMessageCase(), Integer.toUnsignedString(envelope.getShard())));
@@ -320,9 +322,10 @@ public final class NettyNetwork implements Network {
 
     boolean isInOtherSite(String otherProcessName) {
         Topology topology = getTopology();
-        return !topology.getProcess(otherProcessName)
-                .site()
-                .equals(topology.getProcess(processName).site());
+        String ownSite = topology.getProcess(processName).site();
+        return topology.findProcess(otherProcessName)
+                .filter(other -> !other.site().equals(ownSite))
+                .isPresent();
     }
 
     boolean hasUnsentCapacity(int byteCount) {

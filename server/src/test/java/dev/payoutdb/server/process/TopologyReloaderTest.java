@@ -2,6 +2,7 @@ package dev.payoutdb.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TestTopologies;
@@ -22,13 +23,14 @@ class TopologyReloaderTest {
     private final TopologyFile original = TestTopologies.createTopology(2);
     private final TopologySource source = new TopologySource(original);
     private final MeterRegistry metrics = new SimpleMeterRegistry();
+    private final Conditions conditions = new Conditions();
     private Path path;
     private TopologyReloader reloader;
 
     @BeforeEach
     void createReloader(@TempDir Path directory) {
         path = directory.resolve("topology.json");
-        reloader = new TopologyReloader(path, source, metrics);
+        reloader = new TopologyReloader(path, source, original.getProcess("node-0-0"), conditions, metrics);
     }
 
     @Test
@@ -73,7 +75,7 @@ class TopologyReloaderTest {
     }
 
     @Test
-    void appliesTheRevocationsOfAFileThatRemovesAProcess() {
+    void appliesTheRevocationsOfAFileThatRemovesTheRunningProcess() {
         List<ProcessConfig> processes = new ArrayList<>(original.processes());
         processes.set(0, createNode("replacement", "east", 0));
         reloadTopology(original.withProcesses(processes).withRevokedCertificate("4f"));
@@ -91,6 +93,33 @@ class TopologyReloaderTest {
 
         reloadTopology(original);
         assertThat(getRejectedGauge()).isZero();
+    }
+
+    @Test
+    void adoptsAFileThatRemovesAnotherProcess() {
+        List<ProcessConfig> processes = new ArrayList<>(original.processes());
+        processes.add(createNode("node-1-2", "east", 1));
+        reloadTopology(original.withProcesses(processes));
+
+        reloadTopology(original);
+
+        assertThat(source.getFile()).isEqualTo(original);
+        assertThat(conditions.collect()).isEmpty();
+    }
+
+    @Test
+    void namesTheFieldsThatNeedARestart() {
+        List<ProcessConfig> processes = new ArrayList<>(original.processes());
+        processes.set(0, createNode("node-0-0", "east", 0));
+
+        reloadTopology(original.withProcesses(processes));
+
+        assertThat(conditions.collect())
+                .singleElement()
+                .satisfies(condition ->
+                        assertThat(condition.getMessage()).contains("processes[node-0-0].listen_address", "restart"));
+        reloadTopology(original);
+        assertThat(conditions.collect()).isEmpty();
     }
 
     private void reloadTopology(TopologyFile next) {

@@ -62,7 +62,7 @@ class DeploymentSecretsTest {
                 .isEqualTo(tokens);
         assertThat(Pem.readCertificate(locateSecrets("node-0-0").getCertificate()))
                 .isEqualTo(original);
-        assertThat(locateSecrets("gateway").readBankToken()).isEqualTo(BANK_TOKEN);
+        assertThat(locateSecrets("gateway").readBankToken(null)).isEqualTo(BANK_TOKEN);
         Pem.readCertificate(locateSecrets("added").getCertificate())
                 .verify(Pem.readCertificate(locateSecrets("node-0-0").getAuthorityCertificate())
                         .getPublicKey());
@@ -97,13 +97,13 @@ class DeploymentSecretsTest {
     }
 
     @Test
-    void refusesAnotherShardCountAndAReadableDirectory() throws IOException {
+    void refusesAnotherShardCountAndAKeyThatOthersCanRead() throws IOException {
         ProcessSecrets secrets = locateSecrets("router");
         assertThatThrownBy(() -> secrets.verify(TestTopologies.createTopology(2).toTopology(), "router"))
                 .hasMessageContaining("OU=shards-2");
-        Files.setPosixFilePermissions(secrets.directory(), PosixFilePermissions.fromString("rwxr-xr-x"));
+        Files.setPosixFilePermissions(secrets.getPrivateKey(), PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> secrets.verify(topology.toTopology(), "router"))
-                .hasMessageContaining("chmod 700");
+                .hasMessageContaining("chmod 600");
     }
 
     private X509Certificate readZooKeeperCertificate(String name) throws Exception {

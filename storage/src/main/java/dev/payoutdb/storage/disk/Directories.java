@@ -32,11 +32,6 @@ public final class Directories {
         }
     }
 
-    /** Returns whether users other than its owner have any permission on the file or directory {@code path}. */
-    public static boolean isAccessibleToOthers(Path path) throws IOException {
-        return !OWNER_ONLY.containsAll(Files.getPosixFilePermissions(path));
-    }
-
     /** Makes the creations, renames and deletions in {@code directory} durable. */
     public static void syncDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {

@@ -79,7 +79,7 @@ final class ClusterLayout {
         return processes.stream()
                 .map(process -> {
                     ZooKeeperConfig member = proxiedMembers.get(new MemberView(viewer, process.name()));
-                    return member == null ? process : process.withZooKeeper(member);
+                    return member == null ? process : process.withZooKeeper(member.markTranslated());
                 })
                 .toList();
     }

@@ -1,0 +1,111 @@
+package dev.payoutdb.server.process;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProviderConfig;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.ProviderSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps an adapter open for each provider of a gateway's topology file, and opens it anew when its options or its
+ * credential change. A provider that the file no longer names stays open for as long as a shard uses it.
+ */
+final class ProviderAdapters implements ProviderSource {
+    private static final Logger LOG = LoggerFactory.getLogger(ProviderAdapters.class);
+    private static final long UNUSED_TIMEOUT_MS = 600_000;
+
+    /** {@code tokenHash} detects a changed credential. */
+    private record Adapter(ProviderConfig config, HashCode tokenHash, BankProvider provider) {}
+
+    private final ProcessContext context;
+    private final EventLoop loop;
+    private final Function<ProviderConfig, BankProvider> opener;
+    private final Map<String, Long> lastUsedAtMs = new ConcurrentHashMap<>();
+    private Map<String, Adapter> adapters = Map.of();
+    private volatile SequencedMap<String, BankProvider> providers = new LinkedHashMap<>();
+
+    /** Opens the adapters, or throws a {@link ConfigurationException}. */
+    ProviderAdapters(ProcessContext context, EventLoop loop, Function<ProviderConfig, BankProvider> opener) {
+        this.context = context;
+        this.loop = loop;
+        this.opener = opener;
+        openAdapters();
+    }
+
+    @Override
+    public SequencedMap<String, BankProvider> getProviders() {
+        return providers;
+    }
+
+    @Override
+    public void recordUse(String providerId) {
+        lastUsedAtMs.replace(providerId, loop.monotonicMillis());
+    }
+
+    @Override
+    public void releaseProvider(BankProvider provider) {
+        loop.executeBlocking(provider::close, () -> {});
+    }
+
+    /** Applies the present topology and credentials. If an adapter cannot be opened, all stay as they are. */
+    void reload() {
+        try {
+            openAdapters();
+            context.conditions().clear("provider_rejected", context.config().name());
+        } catch (ConfigurationException e) {
+            LOG.warn("Kept the previous providers: {}", e.getMessage());
+            context.conditions()
+                    .raise(
+                            "provider_rejected",
+                            Severity.WARNING,
+                            context.config().name(),
+                            "It cannot open a provider of its topology file, and keeps its previous ones: "
+                                    + e.getMessage(),
+                            "Correct the topology file, or install the bank credential.");
+        }
+    }
+
+    private void openAdapters() {
+        Map<String, Adapter> next = new LinkedHashMap<>();
+        try {
+            for (ProviderConfig config :
+                    context.topologySource().getFile().provider().listWithRetired()) {
+                next.put(config.formatId(), openIfChanged(config));
+                lastUsedAtMs.put(config.formatId(), loop.monotonicMillis());
+            }
+        } catch (ConfigurationException e) {
+            next.values().stream()
+                    .filter(adapter -> !adapters.containsValue(adapter))
+                    .forEach(adapter -> adapter.provider().close());
+            throw e;
+        }
+        lastUsedAtMs.values().removeIf(usedAtMs -> loop.monotonicMillis() - usedAtMs > UNUSED_TIMEOUT_MS);
+        Maps.filterKeys(adapters, lastUsedAtMs::containsKey).forEach(next::putIfAbsent);
+        adapters = next;
+        providers = new LinkedHashMap<>(Maps.transformValues(next, Adapter::provider));
+    }
+
+    private Adapter openIfChanged(ProviderConfig config) {
+        HashCode tokenHash =
+                Hashing.sha256().hashUnencodedChars(context.secrets().readBankToken(config.tokenFile()));
+        Adapter adapter = adapters.get(config.formatId());
+        if (adapter != null
+                && adapter.config().equals(config)
+                && adapter.tokenHash().equals(tokenHash)) {
+            return adapter;
+        }
+        LOG.info("Opening an adapter for provider={}", config.formatId());
+        return new Adapter(config, tokenHash, opener.apply(config));
+    }
+}
