@@ -3,6 +3,7 @@ package dev.payoutdb.core.payout;
 import dev.payoutdb.core.proto.EpochStartOrBuilder;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.proto.StoredLedger;
 
 /** What an epoch start proves about the log before it. */
 public final class EpochStarts {
@@ -17,6 +18,15 @@ public final class EpochStarts {
     public static boolean skipsSealQuorum(EpochStartOrBuilder start) {
         return start.getCause() == PromotionCause.FORCED_FAILOVER
                 || start.getRestore().hasBackup();
+    }
+
+    /** Returns whether {@code ledger} is known to list every acknowledged payout that its primary lacked. */
+    public static boolean isComplete(StoredLedger ledger) {
+        return switch (ledger.getStart().getAssumption()) {
+            case NO_ASSUMPTION, NEW_HISTORY -> !hasUnknownRange(ledger.getStart());
+            case RESTARTED_WITNESSES -> ledger.getReceiptsRead();
+            case EMPTY_WITNESS, UNRECOGNIZED -> false;
+        };
     }
 
     /** Returns whether the seal of {@code start} relied on witnesses that may have had old disks. */

@@ -3,7 +3,6 @@ package dev.payoutdb.core.payout;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -57,7 +56,7 @@ public record ListingPlan(List<Index> indexes) {
     public static ListingPlan createForLedger(PayoutListing filter, StoredLedger ledger) {
         // The indexes by state have commit positions. A payout that was committed before the gap is an entry under
         // the position of its recovered body, and a forced ledger gains entries after its end.
-        boolean isListedByCommit = ledger.getStart().getCause() != PromotionCause.FORCED_FAILOVER
+        boolean isListedByCommit = !EpochStarts.hasUnknownRange(ledger.getStart())
                 && ledger.getBodySearchPosition() == ledger.getStart().getReplayPosition();
         List<Index> indexes = ledger.getTotalsList().stream()
                 .filter(total -> total.getCount() > 0 && matches(filter, total.getState(), total.getGapStatus()))

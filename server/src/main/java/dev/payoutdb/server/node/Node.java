@@ -149,6 +149,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
             lastUnfencedAtMs = context.getMonotonicMs();
             detector.requestPromotion(PromotionPlan.createAutomatic(PromotionCause.RESTART), primary.getEpoch());
         }
+        if (role instanceof Primary primary
+                && primary.isActive()
+                && context.getState().getLedgers().findDisproved().isPresent()) {
+            // The next epoch start of this state has the cause RESTORE.
+            detector.requestPromotion(PromotionPlan.createAutomatic(PromotionCause.RESTART), primary.getEpoch());
+        }
         if (role instanceof Primary primary) {
             context.stateMachine()
                     .trimLog(Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition()));
@@ -248,6 +254,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     SNAPSHOT_PAGE,
                     LOG_SUMMARY,
                     CLAIM_SCAN_REPLY,
+                    RECEIPT_NOTICE_REPLY,
                     RECEIPT_PAGE,
                     CONFIGURATION_REPORT,
                     COORDINATOR_REPLY -> context.messenger().receiveReply(peer, envelope);

@@ -217,6 +217,7 @@ final class Primary implements NodeRole, WitnessRetention {
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
             case FOLLOWER_REPORT -> followers.receive(peer, envelope.getFollowerReport());
+            case RECEIPT_NOTICE -> runIf(canConfirmEpoch(), () -> reconciler.receiveNotice(peer, envelope));
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {
                 return isCommitting() && receiveAdminRequest(peer, envelope);

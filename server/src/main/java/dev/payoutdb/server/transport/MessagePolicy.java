@@ -56,6 +56,7 @@ public final class MessagePolicy {
         List<Party> shardNode = List.of(Party.SHARD_NODE);
         List<Party> logHolders = List.of(Party.SHARD_NODE, Party.WITNESS);
         List<Party> witnessReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
+        List<Party> snapshotReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
         List<Party> statusReaders = List.of(Party.ANY_NODE, Party.GATEWAY, Party.ROUTER);
         List<Party> clusterReaders = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.ROUTER);
         List<Party> healthReporters = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.COORDINATOR);
@@ -74,7 +75,9 @@ public final class MessagePolicy {
             case PROMISE_QUERY, PROMISE_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.WITNESS);
             case CHUNK_READ, CHUNK_PAGE -> new Rule(Lane.BULK, logHolders, logHolders);
 
-            case FETCH, FETCH_REPLY, SNAPSHOT_READ, SNAPSHOT_PAGE -> new Rule(Lane.REPLICATION, shardNode, shardNode);
+            case FETCH, FETCH_REPLY -> new Rule(Lane.REPLICATION, shardNode, shardNode);
+            case SNAPSHOT_READ -> new Rule(Lane.REPLICATION, snapshotReaders, shardNode);
+            case SNAPSHOT_PAGE -> new Rule(Lane.REPLICATION, shardNode, snapshotReaders);
             case FRESHNESS_PROBE,
                     FRESHNESS_REPLY,
                     FOLLOWER_REPORT,
@@ -82,7 +85,8 @@ public final class MessagePolicy {
                     SWITCHOVER_OFFER,
                     LOG_SUMMARY_QUERY,
                     LOG_SUMMARY -> new Rule(Lane.CONTROL, shardNode, shardNode);
-            case CLAIM_SCAN, CLAIM_SCAN_REPLY -> new Rule(Lane.BULK, Party.ANY_NODE, Party.ANY_NODE);
+            case CLAIM_SCAN, CLAIM_SCAN_REPLY, RECEIPT_NOTICE, RECEIPT_NOTICE_REPLY ->
+                new Rule(Lane.BULK, Party.ANY_NODE, Party.ANY_NODE);
 
             case PULL, BATCH_REPORT -> new Rule(Lane.CONTROL, Party.GATEWAY, Party.SHARD_NODE);
             case HANDOVER, BATCH_QUERY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.GATEWAY);

@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.SealAssumption;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,6 +20,9 @@ public final class LedgerModel {
     private boolean signedOff;
     final Set<LedgerUpdate.Step> steps = EnumSet.noneOf(LedgerUpdate.Step.class);
     boolean fenceConfirmed;
+
+    /** Whether a later forced ledger has taken over the reading of the receipts. */
+    boolean superseded;
 
     LedgerModel(CommittedRecord start, Set<String> keys) {
         this.start = start;
@@ -50,6 +54,9 @@ public final class LedgerModel {
     public boolean isReadyForSignOff() {
         return steps.contains(LedgerUpdate.Step.PROMOTED)
                 && steps.contains(LedgerUpdate.Step.RECONCILED)
+                && (getStart().getAssumption() == SealAssumption.NO_ASSUMPTION
+                        || superseded
+                        || steps.contains(LedgerUpdate.Step.RECEIPTS_READ))
                 && (!isForced()
                         || (fenceConfirmed
                                 && steps.contains(LedgerUpdate.Step.RECEIPTS_READ)
@@ -84,7 +91,13 @@ public final class LedgerModel {
     }
 
     public boolean isForced() {
-        return getStart().getCause() == PromotionCause.FORCED_FAILOVER;
+        return getStart().getCause() == PromotionCause.FORCED_FAILOVER
+                || getStart().getCause() == PromotionCause.RESTORE;
+    }
+
+    /** Returns whether only an operator may sign this ledger off, under either policy. */
+    public boolean needsOperator() {
+        return isForced() || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && !superseded);
     }
 
     /** Returns whether the manual policy lets this ledger be signed off without an operator. */

@@ -151,7 +151,11 @@ public final class LogModel {
                 keysByBodyPosition.tailMap(replayPosition, false).values());
         unresolvedKeys.addAll(keys);
         keys.forEach(key -> requireNonNull(payouts.get(key)).changePositions.add(record.position()));
-        ledgers.put(record.getEpoch(), new LedgerModel(record, keys));
+        LedgerModel opened = new LedgerModel(record, keys);
+        ledgers.values()
+                .forEach(ledger -> ledger.superseded |=
+                        opened.isForced() && !ledger.steps.contains(LedgerUpdate.Step.RECEIPTS_READ));
+        ledgers.put(record.getEpoch(), opened);
     }
 
     private void applyLedgerUpdate(LedgerUpdate update) {
@@ -163,9 +167,10 @@ public final class LogModel {
             promotedEpoch = Math.max(promotedEpoch, ledger.getEpoch());
         } else if (update.getStep() == LedgerUpdate.Step.SIGNED_OFF) {
             verify(
-                    !manualSignOff || ledger.isSignedOff() || ledger.isExemptFromManualSignOff(),
+                    ledger.isSignedOff()
+                            || (!ledger.needsOperator() && (!manualSignOff || ledger.isExemptFromManualSignOff())),
                     "sign-off-without-operator",
-                    "shard=%s signed off the ledger of epoch=%s under the manual policy",
+                    "shard=%s signed off the ledger of epoch=%s, which needs an operator",
                     shard,
                     ledger.getEpoch());
             ledger.signOffIfReady();

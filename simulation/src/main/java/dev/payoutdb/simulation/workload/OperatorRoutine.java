@@ -42,7 +42,7 @@ public final class OperatorRoutine {
                     settleContradictions(shard, ledger);
                 }
                 // The request may come too early, which the primary must refuse.
-                if (!ledger.isSignedOff() && (cluster.getTopology().isManualSignOff() || ledger.isForced())) {
+                if (!ledger.isSignedOff() && (cluster.getTopology().isManualSignOff() || ledger.needsOperator())) {
                     operator.signOff(shard, ledger.getEpoch());
                 }
             }

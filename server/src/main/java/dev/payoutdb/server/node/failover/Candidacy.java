@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.EpochStart;
@@ -7,7 +8,6 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.LogSummaryQuery;
-import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.Seal;
 import dev.payoutdb.core.proto.ShardRecord;
@@ -94,7 +94,7 @@ public final class Candidacy {
     }
 
     private boolean isForced() {
-        return epochStart.getCause() == PromotionCause.FORCED_FAILOVER;
+        return EpochStarts.skipsSealQuorum(epochStart);
     }
 
     private void recordProgress() {
@@ -188,6 +188,9 @@ public final class Candidacy {
             LogSummary selected = SealQuorum.selectEvidence(sealed.values(), forcedEpoch);
             // The third witness may have trimmed less than the first two.
             if (sealed.size() == SealQuorum.WITNESS_COUNT || LogSummaries.contains(selected, context.getCommitted())) {
+                if (!EpochStarts.hasUnknownRange(epochStart)) {
+                    epochStart.setAssumption(SealQuorum.findAssumption(sealed.values(), forcedEpoch));
+                }
                 copyGap(selected, getWitnessSources());
             }
         }

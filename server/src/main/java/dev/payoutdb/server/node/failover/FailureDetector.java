@@ -68,6 +68,7 @@ public final class FailureDetector {
     private final ShardContext context;
     private final Host host;
     private final Survey survey;
+    private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
     private final List<Long> epochChangesAtMs = new ArrayList<>();
     private @Nullable PromotionPlan requestedPlan;
@@ -84,6 +85,7 @@ public final class FailureDetector {
     public FailureDetector(ShardContext context, Scope scope, Host host) {
         this.context = context;
         this.host = host;
+        restores = new RestoreEpochs(context);
         survey = new Survey(context, scope);
         preconditions = new CandidacyPreconditions(context);
         scope.onClose(this::cancelPrefetch);
@@ -137,6 +139,10 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
+        boolean mayStandUnasked = host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs;
+        if (plan == null && mayStandUnasked && restores.isBackupDue(statuses)) {
+            plan = PromotionPlan.createAutomatic(PromotionCause.FORCED_FAILOVER);
+        }
         if (plan == null || !plan.isForced()) {
             long forcedEpoch = survey.getForcedEpoch();
             if (!SealQuorum.isSufficient(statuses, forcedEpoch)) {
@@ -150,7 +156,7 @@ public final class FailureDetector {
                 return;
             }
         }
-        if (plan == null && host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs) {
+        if (plan == null && mayStandUnasked) {
             plan = findAutomaticPlan(statuses);
         }
         if (plan != null && survey.hasCurrentRecord() && preconditions.areMet(plan, statuses)) {
@@ -298,7 +304,7 @@ public final class FailureDetector {
     }
 
     private Candidacy.Inputs createInputs(PromotionPlan plan, List<WitnessStatus> statuses) {
-        long epoch = survey.getHighestEpoch() + 1;
+        long epoch = restores.selectEpoch(survey.getHighestEpoch(), plan);
         ShardRecord previous = survey.getRecord();
         ShardRecord record = ShardRecord.newBuilder()
                 .setGrant(EpochGrant.newBuilder()
@@ -325,6 +331,10 @@ public final class FailureDetector {
                         .setDetectedAtMs(nowMs))
                 .build();
         return new Candidacy.Inputs(
-                record, previous.getWitnessGroup(), survey.getForcedEpoch(), start, handOverPrefetch());
+                record,
+                previous.getWitnessGroup(),
+                survey.getForcedEpoch(),
+                restores.addRestore(start, plan),
+                handOverPrefetch());
     }
 }

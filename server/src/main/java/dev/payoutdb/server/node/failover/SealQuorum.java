@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.failover;
 
 import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.Collection;
@@ -28,6 +29,22 @@ final class SealQuorum {
                                         .filter(status -> !status.getEmptySinceReadmission())
                                         .count()
                                 >= 2);
+    }
+
+    /** Returns what a seal of {@code statuses}, which must be sufficient, assumes without proof. */
+    static SealAssumption findAssumption(Collection<WitnessStatus> statuses, long forcedEpoch) {
+        List<WitnessStatus> current = statuses.stream()
+                .filter(status -> isCurrent(status, forcedEpoch))
+                .toList();
+        if (current.stream().allMatch(status -> status.getLog().getEndPosition() == 0)) {
+            return SealAssumption.NEW_HISTORY;
+        }
+        if (current.stream().filter(WitnessStatus::getReadmitted).count() >= 2) {
+            return SealAssumption.NO_ASSUMPTION;
+        }
+        return current.size() < WITNESS_COUNT || current.stream().anyMatch(WitnessStatus::getEmptySinceReadmission)
+                ? SealAssumption.EMPTY_WITNESS
+                : SealAssumption.RESTARTED_WITNESSES;
     }
 
     /** Returns whether the witness's log belongs to the history that the last forced failover chose. */

@@ -158,8 +158,8 @@ final class ReadEvaluator {
                     .setCurrentEpoch(state.getApplied().getEpoch())
                     .setCurrentPosition(currentPosition);
         }
-        // Until a forced ledger has read the receipts and rebuilt the claims, an absent payout may well have been paid.
-        if (!state.areClaimsComplete()) {
+        // After a forced failover or a possible restore, an absent payout may well have been paid.
+        if (!state.isHistoryComplete()) {
             return result.setStatus(ReadResult.Status.UNAVAILABLE);
         }
         if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {

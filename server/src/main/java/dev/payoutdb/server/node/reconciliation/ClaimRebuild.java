@@ -36,7 +36,11 @@ final class ClaimRebuild {
         this.onRebuilt = onRebuilt;
         fence = ClaimFence.newBuilder()
                 .setClaimShard(context.shard())
-                .setMinimumEpoch(context.getState().getLedgers().getForcedEpoch())
+                .setMinimumEpoch(context.getState()
+                        .getLedgers()
+                        .findOpenForced()
+                        .orElseThrow()
+                        .getEpoch())
                 .build();
     }
 

@@ -1,24 +1,19 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
-import dev.payoutdb.core.proto.PayoutRequest;
-import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.proto.ReceiptRead;
-import dev.payoutdb.core.proto.ReceiptScan;
-import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
- * The extra steps after a forced failover, whose unknown range may hold any payout, send or claim. It reads the
+ * The extra steps after a forced failover or a restore, whose unknown range may hold any payout, send or claim. It reads the
  * provider's log at once, to show the operator what it can, and again after the operator has confirmed that nothing
  * more can arrive. Then it rebuilds the key claims from every shard.
  */
@@ -29,24 +24,17 @@ final class ForcedRecovery {
     private final Scope scope;
     private final CommitLog commitLog;
     private final PayoutAppender appender;
-    private final ReceiptReader reader;
-    private final ReceiptVerifier verifier;
+    private final ReceiptLogScans scans;
     private boolean running;
     private boolean previewed;
 
     ForcedRecovery(
-            ShardContext context,
-            Scope scope,
-            CommitLog commitLog,
-            PayoutAppender appender,
-            ReceiptReader reader,
-            ReceiptVerifier verifier) {
+            ShardContext context, Scope scope, CommitLog commitLog, PayoutAppender appender, ReceiptLogScans scans) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
         this.appender = appender;
-        this.reader = reader;
-        this.verifier = verifier;
+        this.scans = scans;
     }
 
     void start() {
@@ -67,7 +55,7 @@ final class ForcedRecovery {
                 || ledgers.isEmpty()
                 || !context.getState()
                         .getConfiguration()
-                        .isSurveyedAfter(ledgers.getLast().getEpoch())
+                        .isSurveyedAfter(context.getState().getLedgers().getForcedEpoch())
                 || !context.getState().getLedgers().areAllReconciled()) {
             return;
         }
@@ -77,14 +65,10 @@ final class ForcedRecovery {
         List<Ledger> unclaimed = ledgers.stream()
                 .filter(ledger -> ledger.areReceiptsRead() && !ledger.areClaimsRebuilt())
                 .toList();
-        if (!unread.isEmpty() || !previewed) {
+        if (!unread.isEmpty() || (!previewed && !ledgers.stream().allMatch(Ledger::areReceiptsRead))) {
             running = true;
-            ReceiptRead read = ReceiptRead.newBuilder()
-                    .setScan(ReceiptScan.newBuilder().setIncludeClaimedKeys(true))
-                    .setIncludeBodies(true)
-                    .build();
             List<String> banks = listBanks(ledgers);
-            reader.readProviders(banks, read, this::applyReceipts, isComplete -> {
+            scanBanks(banks, isComplete -> {
                 previewed |= isComplete;
                 finishStep(
                         isComplete && banks.containsAll(listBanks(ledgers)) ? unread : List.of(), Step.RECEIPTS_READ);
@@ -108,29 +92,19 @@ final class ForcedRecovery {
         commitLog.awaitAllApplied(() -> running = false);
     }
 
-    private void applyReceipts(List<Receipt> receipts) {
-        ShardMap shardMap = context.getTopology().getShardMap();
-        List<Receipt> ownReceipts = new ArrayList<>();
-        for (Receipt receipt : receipts) {
-            if (!receipt.getInvalidReason().isEmpty()) {
-                // It names no account, so it may be for a payout of this shard, and it proves no claim.
-                ownReceipts.add(receipt);
-                continue;
+    /** Scans the log of each of {@code banks} in turn, and stops at the first that does not answer. */
+    private void scanBanks(List<String> banks, Consumer<Boolean> onFinished) {
+        Consumer<Optional<ReceiptPage>> onScanned = lastPage -> {
+            if (lastPage.isPresent() && banks.size() > 1) {
+                scanBanks(banks.subList(1, banks.size()), onFinished);
+            } else {
+                onFinished.accept(lastPage.isPresent());
             }
-            PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
-            // A replaced payout has the same account, and this receipt may be the only trace of its key.
-            for (String key : List.of(request.getIdempotencyKey(), request.getReplaces())) {
-                if (!key.isEmpty() && shardMap.getClaimShard(key) == context.shard()) {
-                    appender.claimKey(KeyClaim.newBuilder()
-                            .setIdempotencyKey(key)
-                            .setAccountId(request.getAccountId())
-                            .build());
-                }
-            }
-            if (shardMap.getAccountShard(request.getAccountId()) == context.shard()) {
-                ownReceipts.add(receipt);
-            }
+        };
+        if (getForcedLedgers().stream().allMatch(ledger -> ledger.getStart().hasRestore())) {
+            scans.scanNewReceipts(banks.getFirst(), false, onScanned);
+        } else {
+            scans.scanAllReceipts(banks.getFirst(), onScanned);
         }
-        verifier.verify(ownReceipts, ReceiptVerifier.PROVIDER_SOURCE);
     }
 }

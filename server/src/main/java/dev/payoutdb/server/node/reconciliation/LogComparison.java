@@ -58,6 +58,7 @@ final class LogComparison {
         reader.readProvider(
                 ReceiptRead.newBuilder()
                         .setScan(ReceiptScan.getDefaultInstance())
+                        .setIncludeBodies(true)
                         .build(),
                 receipts -> {
                     result.setReceiptCount(result.getReceiptCount() + receipts.size());

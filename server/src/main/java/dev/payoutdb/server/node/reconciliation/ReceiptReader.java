@@ -12,6 +12,7 @@ import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,6 +29,10 @@ final class ReceiptReader {
     private static final long RETRY_DELAY_MS = 200;
     private static final int MAX_ATTEMPTS_PER_PAGE = 3;
     private static final int SLICE_RECEIPTS = 4_000;
+    /** Scans run beside payouts, whose acknowledgements wait for each slice. */
+    private static final int SCAN_SLICE_RECEIPTS = 500;
+
+    private static final BiConsumer<ReceiptPage, Runnable> CONTINUE = (_, next) -> next.run();
 
     private final ShardContext context;
     private final Scope scope;
@@ -72,12 +77,15 @@ final class ReceiptReader {
                 previousPosition, () -> processPages(pages.subList(1, pages.size()), onPage, onDone));
         context.environment()
                 .loop()
-                .executeBlocking(parse, scope.guard(() -> processSlices(receipts, 0, onPage, next)));
+                .executeBlocking(
+                        parse,
+                        scope.guard(
+                                () -> processSlices(receipts, pages.getFirst().hasLogCursor(), 0, onPage, next)));
     }
 
     private void processSlices(
-            List<Receipt> receipts, int startIndex, Consumer<List<Receipt>> onPage, Runnable onDone) {
-        int endIndex = Math.min(receipts.size(), startIndex + SLICE_RECEIPTS);
+            List<Receipt> receipts, boolean isScan, int startIndex, Consumer<List<Receipt>> onPage, Runnable onDone) {
+        int endIndex = Math.min(receipts.size(), startIndex + (isScan ? SCAN_SLICE_RECEIPTS : SLICE_RECEIPTS));
         List<Receipt> slice = receipts.subList(startIndex, endIndex);
         Runnable process = () -> {
             long endPosition = commitLog.getEndPosition();
@@ -86,19 +94,21 @@ final class ReceiptReader {
             if (endIndex == receipts.size()) {
                 onDone.run();
             } else {
-                scope.schedule(0, () -> processSlices(receipts, endIndex, onPage, onDone));
+                scope.schedule(0, () -> processSlices(receipts, isScan, endIndex, onPage, onDone));
             }
         };
-        ReadAhead.runWithPayouts(
+        List<String> keys = Lists.transform(slice, Receipt::getIdempotencyKey);
+        ReadAhead.runWithRows(
                 context.environment().loop(),
                 context.getState(),
-                Lists.transform(slice, Receipt::getIdempotencyKey),
+                isScan ? keys : List.of(),
+                keys,
                 scope.guard(process));
     }
 
     /** Reads the store of {@code gateway}. {@code onFinished} learns whether it was read to its end. */
     void readStore(String gateway, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        new Transfer(() -> gateway, STORE_TIMEOUT_MS, onPage, onFinished).requestPage(read, 1);
+        new Transfer(() -> gateway, STORE_TIMEOUT_MS, onPage, CONTINUE, onFinished).requestPage(read, 1);
     }
 
     /** Reads from the provider in force. {@code onFinished} learns whether every page was read. */
@@ -108,22 +118,21 @@ final class ReceiptReader {
 
     /** Reads from the bank of {@code provider}, through any gateway that has it. No other bank answers in its place. */
     void readProvider(String provider, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+        scanProvider(provider, read, onPage, CONTINUE, onFinished);
+    }
+
+    /** As {@link #readProvider}. After each page's receipts, {@code onPageEnd} gets the page and the action that continues. */
+    void scanProvider(
+            String provider,
+            ReceiptRead read,
+            Consumer<List<Receipt>> onPage,
+            BiConsumer<ReceiptPage, Runnable> onPageEnd,
+            Consumer<Boolean> onFinished) {
         ReceiptRead addressedRead = read.toBuilder()
                 .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
                 .build();
-        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onFinished).requestPage(addressedRead, 1);
-    }
-
-    /** Reads from each of {@code providers} in turn, and stops at the first that does not answer. */
-    void readProviders(
-            List<String> providers, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        readProvider(providers.getFirst(), read, onPage, isComplete -> {
-            if (isComplete && providers.size() > 1) {
-                readProviders(providers.subList(1, providers.size()), read, onPage, onFinished);
-            } else {
-                onFinished.accept(isComplete);
-            }
-        });
+        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onPageEnd, onFinished)
+                .requestPage(addressedRead, 1);
     }
 
     /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */
@@ -138,13 +147,16 @@ final class ReceiptReader {
         private final Supplier<String> gatewaySelector;
         private final long timeoutMs;
         private final Consumer<List<Receipt>> onPage;
+        private final BiConsumer<ReceiptPage, Runnable> onPageEnd;
         private final Consumer<Boolean> onFinished;
 
         Transfer(
                 Supplier<String> gatewaySelector,
                 long timeoutMs,
                 Consumer<List<Receipt>> onPage,
+                BiConsumer<ReceiptPage, Runnable> onPageEnd,
                 Consumer<Boolean> onFinished) {
+            this.onPageEnd = onPageEnd;
             this.gatewaySelector = gatewaySelector;
             this.timeoutMs = timeoutMs;
             this.onPage = onPage;
@@ -192,7 +204,7 @@ final class ReceiptReader {
                 scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
                 return;
             }
-            processPages(List.of(page), onPage, () -> {
+            Runnable next = () -> {
                 if (page.getNextCursor().isEmpty()) {
                     commitLog.awaitApplied(
                             read.hasStoredAfterPosition() ? appendedPosition : commitLog.getEndPosition(),
@@ -200,7 +212,8 @@ final class ReceiptReader {
                 } else {
                     requestPage(read.toBuilder().setCursor(page.getNextCursor()).build(), 1);
                 }
-            });
+            };
+            processPages(List.of(page), onPage, () -> onPageEnd.accept(page, next));
         }
 
         private void retryPage(String gateway, ReceiptRead read, int attempt) {

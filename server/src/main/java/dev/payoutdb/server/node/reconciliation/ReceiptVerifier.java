@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ final class ReceiptVerifier {
     private final ShardContext context;
     private final CommitLog commitLog;
     private final PayoutAppender appender;
+    private final RestoreDetector restoreDetector;
+    private final UnexplainedReceiptAppender unexplained;
     private final ShardState state;
 
     /** The receipt IDs that are appended and not yet applied, by key. */
@@ -44,15 +47,39 @@ final class ReceiptVerifier {
 
     private long contradictionPosition;
 
-    ReceiptVerifier(ShardContext context, CommitLog commitLog, PayoutAppender appender) {
+    ReceiptVerifier(
+            ShardContext context, CommitLog commitLog, PayoutAppender appender, RestoreDetector restoreDetector) {
+        this.restoreDetector = restoreDetector;
         this.context = context;
         this.commitLog = commitLog;
         this.appender = appender;
         state = context.getState();
+        unexplained = new UnexplainedReceiptAppender(state, commitLog);
     }
 
     /** Verifies {@code receipts} from {@code source}, and returns how many contradict the state. */
     int verify(List<Receipt> receipts, String source) {
+        return verifyReceipts(receipts, source, true);
+    }
+
+    /** Verifies new receipts of the provider's log. They concern no ledger, unless one has an unknown range. */
+    void verifyLogPage(List<Receipt> receipts) {
+        verifyReceipts(
+                receipts, PROVIDER_SOURCE, state.getLedgers().findOpenForced().isPresent());
+    }
+
+    /** Stops the keys of {@code receipts}, which are claimed for this shard although they name none of its accounts. */
+    void verifyNotice(List<Receipt> receipts) {
+        Map<Boolean, List<Receipt>> byHasPayout = receipts.stream()
+                .collect(Collectors.partitioningBy(
+                        receipt -> state.findPayoutView(receipt.getIdempotencyKey()) != null));
+        verifyReceipts(byHasPayout.getOrDefault(true, List.of()), PROVIDER_SOURCE, false);
+        byHasPayout
+                .getOrDefault(false, List.of())
+                .forEach(receipt -> unexplained.appendUnknownKey(receipt, PROVIDER_SOURCE));
+    }
+
+    private int verifyReceipts(List<Receipt> receipts, String source, boolean concernsLedger) {
         BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
         long forcedEpoch =
                 state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
@@ -60,7 +87,9 @@ final class ReceiptVerifier {
         List<Receipt> returns = new ArrayList<>();
         for (Receipt receipt : receipts) {
             StoredPayoutOrBuilder payout = state.findPayoutView(receipt.getIdempotencyKey());
-            if (payout != null
+            boolean isBeingReconstructed =
+                    forcedEpoch != 0 && appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0;
+            if ((payout != null || isBeingReconstructed)
                     && receipt.getInvalidReason().isEmpty()
                     && !receipt.getReturnedReceiptId().isEmpty()) {
                 returns.add(receipt);
@@ -78,7 +107,9 @@ final class ReceiptVerifier {
             }
             if (contradiction != null) {
                 contradictionCount++;
-                appendContradiction(contradiction, source);
+                if (concernsLedger) {
+                    appendContradiction(contradiction, source);
+                }
                 if (payout != null
                         && !receipt.getReceiptId().equals(unappliedReceiptIds.get(receipt.getIdempotencyKey()))) {
                     outcome.addConflicts(ReceiptConflicts.create(receipt, contradiction.getExplanation()));
@@ -96,8 +127,8 @@ final class ReceiptVerifier {
     }
 
     private void appendReturn(Receipt returned) {
-        StoredPayoutOrBuilder payout = state.getPayoutView(returned.getIdempotencyKey());
-        if (!payout.getBankReturn().getReceiptId().equals(returned.getReceiptId())) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(returned.getIdempotencyKey());
+        if (payout == null || !payout.getBankReturn().getReceiptId().equals(returned.getReceiptId())) {
             commitLog.append(LogRecord.newBuilder()
                     .setPayoutReturn(PayoutReturn.newBuilder()
                             .setIdempotencyKey(returned.getIdempotencyKey())
@@ -168,7 +199,12 @@ final class ReceiptVerifier {
                     : "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
         }
         String secondReceipt = addToOutcome(receipt, outcome);
-        if (secondReceipt == null && PayoutRules.isProvenUnsent(payout) && !hasUnknownRange) {
+        boolean isUnsent = PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy();
+        if (secondReceipt == null
+                && isUnsent
+                && !hasUnknownRange
+                && !restoreDetector.observeUnsentPayout(receipt, source)) {
+            unexplained.appendUnsentPayout(receipt, source);
             return "receipt_id=%s exists, although the log shows no send. The payout will not be sent again."
                     .formatted(receipt.getReceiptId());
         }
@@ -177,16 +213,22 @@ final class ReceiptVerifier {
 
     private @Nullable String verifyUnknown(
             Receipt receipt, String source, long forcedEpoch, BatchOutcome.Builder outcome) {
+        if (state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey())
+                || (forcedEpoch != 0 && !receipt.getReturnedReceiptId().isEmpty())) {
+            unexplained.appendUnknownKey(receipt, source);
+            return null;
+        }
         if (forcedEpoch == 0) {
             // A gateway's store still has the batches that a forced failover discarded, at positions that are used
             // again.
             // That ledger read their receipts from the provider, and withheld the keys that it could not restore.
             boolean isSettled =
                     !source.equals(PROVIDER_SOURCE) && state.getLedgers().isWithheld(receipt.getIdempotencyKey());
-            return isSettled
-                    ? null
-                    : "receipt_id=%s is for a payout that this shard never committed."
-                            .formatted(receipt.getReceiptId());
+            if (isSettled || restoreDetector.observeUnknownKey(receipt, source)) {
+                return null;
+            }
+            unexplained.appendUnknownKey(receipt, source);
+            return "receipt_id=%s is for a payout that this shard never committed.".formatted(receipt.getReceiptId());
         }
         if (receipt.getBody().isEmpty() || appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0) {
             // The scan of the provider's log, which sign-off waits for, has the body.

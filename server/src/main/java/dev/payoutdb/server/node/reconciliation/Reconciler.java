@@ -1,8 +1,10 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
@@ -41,6 +43,8 @@ public final class Reconciler implements StateListener {
     private final ReceiptLookups lookups;
     private final ForcedRecovery forcedRecovery;
     private final LogComparison comparison;
+    private final ReceiptNotices notices;
+    private final ReceiptLogFollower logFollower;
     private final Set<String> checkedSources = new TreeSet<>();
     private final Set<String> unreachableSources = new TreeSet<>();
     private final Set<Long> appendedSignOffs = new HashSet<>();
@@ -67,7 +71,8 @@ public final class Reconciler implements StateListener {
         this.bodyRecovery = bodyRecovery;
         state = context.getState();
         ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
-        verifier = new ReceiptVerifier(context, commitLog, appender);
+        RestoreDetector restoreDetector = new RestoreDetector(state, commitLog);
+        verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
         stores = new StoreCrossCheck(context, reader, verifier, prefetch, isGatewayPulling);
         lookups = new ReceiptLookups(
                 context,
@@ -76,7 +81,11 @@ public final class Reconciler implements StateListener {
                 reader,
                 verifier,
                 () -> state.getLedgers().areAllReconciled());
-        forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, reader, verifier);
+        notices = new ReceiptNotices(context, scope, commitLog, verifier);
+        ReceiptLogScans scans =
+                new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
+        logFollower = new ReceiptLogFollower(context, scope, commitLog, scans, notices);
+        forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, scans);
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
     }
 
@@ -100,6 +109,11 @@ public final class Reconciler implements StateListener {
         scope.repeat(SIGN_OFF_CHECK_INTERVAL_MS, this::onApplied);
         forcedRecovery.start();
         comparison.start();
+        logFollower.start();
+    }
+
+    public void receiveNotice(String peer, Envelope request) {
+        notices.receiveNotice(peer, request);
     }
 
     /** Reports the promotion, now that no batch of an older epoch can begin to be written. */
@@ -198,11 +212,17 @@ public final class Reconciler implements StateListener {
 
     private void appendSignOffIfAutomatic(Ledger ledger) {
         boolean isAutomatic = switch (ledger.getStart().getCause()) {
-            case FORCED_FAILOVER -> false;
+            case FORCED_FAILOVER, RESTORE -> false;
             case NEW_CLUSTER, RESTART, SWITCHOVER ->
                 ledger.isEmpty() || !context.getTopology().isManualSignOff();
             default -> !context.getTopology().isManualSignOff();
         };
+        // An empty witness proves nothing, and a clean receipt log does not prove that nothing was acknowledged.
+        boolean needsOperator =
+                ledger.getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && ledger.getSupersedingEpoch() == 0;
+        if (needsOperator || ledger.hasOpenAssumption()) {
+            return;
+        }
         // Without this wait, a sign-off while no gateway is up would freeze paid entries as unresolved.
         boolean hasReadReceipts = ledger.countUnresolvedSettled() == 0 || lookups.hasCompletedPass();
         if (isAutomatic && hasReadReceipts && appendedSignOffs.add(ledger.getEpoch())) {

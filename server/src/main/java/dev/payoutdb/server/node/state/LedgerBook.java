@@ -92,11 +92,14 @@ public final class LedgerBook {
     /** Returns whether the state has every payout and send, so that one that looks absent or unsent really is. */
     public boolean isHistoryComplete() {
         return openLedgers.isEmpty()
-                || (areAllClaimsRebuilt() && openLedgers.stream().noneMatch(LedgerBook::mayFollowRestore));
+                || (areAllClaimsRebuilt() && findPossibleRestore().isEmpty());
     }
 
-    private static boolean mayFollowRestore(Ledger ledger) {
-        return ledger.hasOpenAssumption() && EpochStarts.assumesCurrentWitnesses(ledger.getStart());
+    /** Returns the oldest ledger whose seal may have had witnesses with old disks, until the receipt log has agreed. */
+    public Optional<Ledger> findPossibleRestore() {
+        return openLedgers.stream()
+                .filter(ledger -> ledger.hasOpenAssumption() && EpochStarts.assumesCurrentWitnesses(ledger.getStart()))
+                .findFirst();
     }
 
     /** Returns the ledger whose assumption is disproved, until a restore epoch follows it. */
@@ -139,7 +142,7 @@ public final class LedgerBook {
             }
         }
         TokenCheck check = classifyPoint(token, applied);
-        return check instanceof TokenCheck.Invalid && openLedgers.stream().anyMatch(LedgerBook::mayFollowRestore)
+        return check instanceof TokenCheck.Invalid && findPossibleRestore().isPresent()
                 ? new TokenCheck.NotReached()
                 : check;
     }

@@ -10,6 +10,20 @@ public final class ReadAhead {
     private final List<RowTable<?, ?>.Load> loads = new ArrayList<>(2);
     private boolean released;
 
+    /** As {@link #runWithPayouts}, and also with the claims of {@code claimKeys}. */
+    public static void runWithRows(
+            EventLoop loop, ShardState state, List<String> claimKeys, List<String> payoutKeys, Runnable task) {
+        ReadAhead claims = new ReadAhead();
+        claims.start(
+                loop,
+                state.tables.claims,
+                claimKeys,
+                _ -> runWithPayouts(loop, state, payoutKeys, () -> {
+                    task.run();
+                    claims.release();
+                }));
+    }
+
     /** Runs {@code task} with the payouts of {@code payoutKeys} in memory, at once if they already are. */
     public static void runWithPayouts(EventLoop loop, ShardState state, List<String> payoutKeys, Runnable task) {
         ReadAhead rows = new ReadAhead();

@@ -1,30 +1,87 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 
 /** Applies what an unexplained receipt means for the payout with its key, whether that exists already or comes later. */
 final class UnexplainedReceiptTransitions {
     private final ShardState state;
-    private final OutboxTransitions outbox;
+    private final ResultTransitions results;
 
-    UnexplainedReceiptTransitions(ShardState state, OutboxTransitions outbox) {
+    UnexplainedReceiptTransitions(ShardState state, ResultTransitions results) {
         this.state = state;
-        this.outbox = outbox;
+        this.results = results;
     }
 
     void applyFinding(UnexplainedReceipt finding, RecordStamp stamp) {
         if (state.getUnexplainedReceipts().addFinding(finding, stamp.timestampMs())) {
-            outbox.withholdContradicted(finding.getIdempotencyKey(), stamp);
+            applyToPayout(finding, stamp);
         }
     }
 
     /** Stops the new payout of {@code evidence} if the bank has a receipt for its key. */
     void applyEarlierFindings(PayoutEvidence evidence, RecordStamp stamp) {
-        if (!state.getUnexplainedReceipts()
-                .findByKey(evidence.getIdempotencyKey())
-                .isEmpty()) {
-            outbox.withholdContradicted(evidence.getIdempotencyKey(), stamp);
+        for (UnexplainedReceipt finding : state.getUnexplainedReceipts().findByKey(evidence.getIdempotencyKey())) {
+            applyToPayout(finding, stamp);
         }
+    }
+
+    /** The receipt of the same payment settles the payout. Any other is a conflict, which an operator must review. */
+    private void applyToPayout(UnexplainedReceipt finding, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(finding.getIdempotencyKey());
+        Receipt receipt = finding.getReceipt();
+        if (payout == null) {
+            return;
+        }
+        if (finding.getKind() != Kind.INVALID && !receipt.getReturnedReceiptId().isEmpty()) {
+            results.applyReturn(
+                    PayoutReturn.newBuilder()
+                            .setIdempotencyKey(finding.getIdempotencyKey())
+                            .setReceiptId(receipt.getReceiptId())
+                            .setReturnedReceiptId(receipt.getReturnedReceiptId())
+                            .setCode(receipt.getCode())
+                            .build(),
+                    stamp);
+        } else if (payout.getReceiptId().isEmpty() && isSamePayment(finding, payout.getEvidence())) {
+            results.applyReceipt(receipt, stamp);
+        } else if (payout.getReceiptId().isEmpty() || !payout.getReceiptId().equals(receipt.getReceiptId())) {
+            results.applyConflict(createConflict(finding), stamp);
+        }
+    }
+
+    /** A finding without an account is from a gateway's disk, which alone proves no payment. */
+    private static boolean isSamePayment(UnexplainedReceipt finding, PayoutEvidence evidence) {
+        Receipt receipt = finding.getReceipt();
+        return (finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty())
+                && (receipt.getRequestHash().equals(evidence.getRequestHash())
+                        || (!evidence.getPaymentHash().isEmpty()
+                                && receipt.getPaymentHash().equals(evidence.getPaymentHash())));
+    }
+
+    private static ConflictingReceipt createConflict(UnexplainedReceipt finding) {
+        Receipt receipt = finding.getReceipt();
+        ConflictingReceipt conflict = switch (finding.getKind()) {
+            case INVALID -> ReceiptConflicts.createInvalid(receipt);
+            case UNKNOWN_REPLACEMENT ->
+                ReceiptConflicts.create(
+                        receipt,
+                        "receipt_id=%s is for a replacement of this payout that this cluster did not send."
+                                .formatted(receipt.getReceiptId()));
+            default ->
+                ReceiptConflicts.create(
+                        receipt,
+                        "receipt_id=%s has this key, but this cluster did not send it, and it is not known to be the same payment."
+                                .formatted(receipt.getReceiptId()));
+        };
+        return conflict.toBuilder()
+                .setIdempotencyKey(finding.getIdempotencyKey())
+                .setAmountMinor(finding.getAmountMinor())
+                .setCurrency(finding.getCurrency())
+                .build();
     }
 }

@@ -14,7 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
 
-/** The receipts without a payout, by key and in the order found, and how far the provider's log has been read. */
+/** The receipts that no batch explains, by key and in the order found, and how far the provider's log has been read. */
 public final class UnexplainedReceipts {
     /** Bounds a row. One finding already stops its key, and {@code audit} lists every receipt. */
     private static final int MAX_ENTRIES_PER_KEY = 16;
@@ -82,6 +82,12 @@ public final class UnexplainedReceipts {
         return getState().getLastSequence() - getState().getAcceptedSequence();
     }
 
+    /** Returns whether {@code idempotencyKey} is known to be used by someone else than this cluster. */
+    public boolean isForeignKey(String idempotencyKey) {
+        return belongsToOtherSystem(idempotencyKey)
+                || !findByKey(idempotencyKey).isEmpty();
+    }
+
     public boolean belongsToOtherSystem(String idempotencyKey) {
         return getState().getOtherSystems().getKeyPrefixesList().stream().anyMatch(idempotencyKey::startsWith);
     }
@@ -93,6 +99,11 @@ public final class UnexplainedReceipts {
                 .findFirst()
                 .orElseGet(() ->
                         ReceiptLogProgress.newBuilder().setProvider(provider).build());
+    }
+
+    /** Returns whether a provider's log has ever been read to its end. */
+    public boolean hasReachedEnd() {
+        return getState().getProgressList().stream().anyMatch(ReceiptLogProgress::getHasReachedEnd);
     }
 
     public ReceiptLogStateOrBuilder getState() {
@@ -120,11 +131,13 @@ public final class UnexplainedReceipts {
         return true;
     }
 
-    /** A declared system's payment is expected, and the return of a known finding moves no further money out. */
+    /** A declared system's payment is expected. A return or a replaced key belongs to another finding. */
     private boolean raisesAlarm(UnexplainedReceipt finding, UnexplainedReceiptRow row) {
         boolean isReturnOfFinding = row.getEntriesCount() > 0
                 && !finding.getReceipt().getReturnedReceiptId().isEmpty();
-        return !isReturnOfFinding && !belongsToOtherSystem(finding.getIdempotencyKey());
+        return !isReturnOfFinding
+                && finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT
+                && !belongsToOtherSystem(finding.getIdempotencyKey());
     }
 
     void acceptThrough(long sequence) {

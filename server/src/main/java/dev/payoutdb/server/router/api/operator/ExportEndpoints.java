@@ -1,12 +1,12 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.payout.ListingPlan;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.api.http.Exchange;
@@ -124,9 +124,7 @@ public final class ExportEndpoints {
         return "ledger %s, %s, %s"
                 .formatted(
                         ledger.id(),
-                        ledger.stored().getStart().getCause() == PromotionCause.FORCED_FAILOVER
-                                ? "INCOMPLETE"
-                                : "complete",
+                        !EpochStarts.isComplete(ledger.stored()) ? "INCOMPLETE" : "complete",
                         ledger.stored().getSignedOffAtMs() != 0 ? "signed off" : "not signed off");
     }
 

@@ -7,10 +7,10 @@ import static dev.payoutdb.server.router.api.http.JsonValues.writeStrings;
 import static dev.payoutdb.server.router.api.http.JsonValues.writeTime;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerView;
-import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.Total;
@@ -43,7 +43,7 @@ final class LedgerWriter {
 
     private static void writePromotion(JsonGenerator json, StoredLedger ledger) throws IOException {
         EpochStart start = ledger.getStart();
-        boolean forced = start.getCause() == PromotionCause.FORCED_FAILOVER;
+        boolean forced = EpochStarts.hasUnknownRange(start);
         json.writeNumberField("old_epoch", ledger.getOldEpoch());
         json.writeNumberField("new_epoch", ledger.getNewEpoch());
         JsonValues.writeOptionalString(json, "old_primary", start.getOldPrimary());
@@ -52,7 +52,7 @@ final class LedgerWriter {
         writeAttribution(json, "requested_by", start.getAttribution());
         json.writeNumberField("replay_position", start.getReplayPosition());
         json.writeNumberField("end_position", ledger.getEndPosition());
-        json.writeBooleanField("complete", !forced);
+        json.writeBooleanField("complete", EpochStarts.isComplete(ledger));
         writeOptionalObject(
                 json, "unknown_range", forced, _ -> json.writeNumberField("after_position", ledger.getEndPosition()));
         writeOptionalObject(json, "forced", forced, _ -> {

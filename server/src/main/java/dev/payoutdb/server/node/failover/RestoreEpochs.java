@@ -1,0 +1,80 @@
+package dev.payoutdb.server.node.failover;
+
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.Restore;
+import dev.payoutdb.core.proto.StateHeaderOrBuilder;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.shard.ShardContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when an epoch follows a restore, and numbers it. See journal/restores.md. */
+final class RestoreEpochs {
+    /** Outlasts the part of another node's forced candidacy in which it sends no heartbeat. */
+    private static final long CONTESTED_DELAY_MS = 5_000;
+
+    private final ShardContext context;
+
+    RestoreEpochs(ShardContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Returns whether this node holds a restored backup that should start a new history now. All witnesses must be empty,
+     * apart from the epoch start of an interrupted attempt.
+     */
+    boolean isBackupDue(List<WitnessStatus> statuses) {
+        StateHeaderOrBuilder header = context.getState().getHeader();
+        if (!header.hasRestoredFrom() || statuses.size() < SealQuorum.WITNESS_COUNT) {
+            return false;
+        }
+        long backoffMs = context.getSetting(Setting.CANDIDATE_BACKOFF_MS)
+                * context.getTopology().getNodes(context.shard()).stream()
+                        .map(ProcessSpec::name)
+                        .toList()
+                        .indexOf(context.getName());
+        return statuses.stream().allMatch(status -> {
+            long endPosition = status.getLog().getEndPosition();
+            return (endPosition == 0 || endPosition == header.getApplied().getPosition() + 1)
+                    && status.getSilenceMs() >= backoffMs + (status.getHeartbeatSeen() ? CONTESTED_DELAY_MS : 0);
+        });
+    }
+
+    /** Marks {@code start} if the state is from a backup, or its assumption is disproved. */
+    EpochStart addRestore(EpochStart start, PromotionPlan plan) {
+        return findRestore(plan)
+                .map(restore -> start.toBuilder()
+                        .setRestore(restore)
+                        .setCause(plan.isForced() && !restore.hasBackup() ? plan.cause() : PromotionCause.RESTORE)
+                        .build())
+                .orElse(start);
+    }
+
+    /**
+     * Returns the epoch after {@code highestEpoch}. A restore takes the Unix time in seconds, which is above every epoch
+     * of a lost history, also of one that an earlier restore began.
+     */
+    long selectEpoch(long highestEpoch, PromotionPlan plan) {
+        return findRestore(plan).isPresent()
+                ? Math.max(highestEpoch + 1, TimeUnit.MILLISECONDS.toSeconds(context.getWallClockMs()))
+                : highestEpoch + 1;
+    }
+
+    private Optional<Restore> findRestore(PromotionPlan plan) {
+        StateHeaderOrBuilder header = context.getState().getHeader();
+        if (plan.isForced() && header.hasRestoredFrom()) {
+            return Optional.of(
+                    Restore.newBuilder().setBackup(header.getRestoredFrom()).build());
+        }
+        return context.getState()
+                .getLedgers()
+                .findDisproved()
+                .map(ledger -> Restore.newBuilder()
+                        .setDisprovedEpoch(ledger.getEpoch())
+                        .build());
+    }
+}

@@ -1,0 +1,196 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Configuration;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Reads the new part of each provider's receipt log, once in every interval. If an open ledger has an assumption, the
+ * first read begins at once, and its end removes that ledger's blocker. See journal/bank-evidence.md.
+ */
+final class ReceiptLogFollower {
+    private static final long CHECK_INTERVAL_MS = 50;
+    private static final long MIN_RETRY_DELAY_MS = 250;
+    private static final long MAX_BLOCKED_RETRY_DELAY_MS = 2_000;
+    private static final long BLOCKED_WARNING_MS = 5_000;
+    private static final int WARNING_INTERVAL_COUNT = 30;
+
+    /** The reading of one provider's log. */
+    private static final class Subscription {
+        long nextScanAtMs;
+        long retryDelayMs = MIN_RETRY_DELAY_MS;
+        long reachedEndAtMs;
+        boolean running;
+
+        /** Whether an assumption waits for the end of this log. */
+        boolean blocksSending;
+    }
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final ReceiptLogScans scans;
+    private final ReceiptNotices notices;
+    private final ShardState state;
+    private final Map<String, Subscription> subscriptions = new TreeMap<>();
+    private boolean confirming;
+
+    ReceiptLogFollower(
+            ShardContext context, Scope scope, CommitLog commitLog, ReceiptLogScans scans, ReceiptNotices notices) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.scans = scans;
+        this.notices = notices;
+        state = context.getState();
+    }
+
+    void start() {
+        Cancellable source = context.environment().conditions().addSource(this::reportConditions);
+        scope.onClose(source::cancel);
+        scope.repeat(CHECK_INTERVAL_MS, this::startDueScans);
+    }
+
+    private List<Ledger> getUnchecked() {
+        return state.getLedgers().getOpen().stream()
+                .filter(Ledger::hasOpenAssumption)
+                .toList();
+    }
+
+    private void startDueScans() {
+        // An original body is better than one from a receipt, and a forced ledger has its own scan.
+        if (!state.getLedgers().areAllReconciled() || !state.areClaimsComplete()) {
+            return;
+        }
+        List<Ledger> unchecked = getUnchecked();
+        long nowMs = context.getMonotonicMs();
+        List<String> providers = state.getConfiguration()
+                .listBanksSince(
+                        unchecked.isEmpty()
+                                ? Long.MAX_VALUE
+                                : unchecked.getFirst().getEndPosition());
+        subscriptions.entrySet().removeIf(entry -> !entry.getValue().running && !providers.contains(entry.getKey()));
+        boolean areAllChecked = true;
+        for (String provider : providers) {
+            Subscription subscription =
+                    subscriptions.computeIfAbsent(provider, _ -> createSubscription(needsCheck(provider, unchecked)));
+            if (!subscription.running && nowMs >= subscription.nextScanAtMs) {
+                startScan(provider, subscription);
+            }
+            areAllChecked &= !subscription.blocksSending;
+        }
+        if (areAllChecked && !unchecked.isEmpty() && !confirming) {
+            confirming = true;
+            confirmAssumptions(unchecked);
+        }
+    }
+
+    /** A bank that was retired before the assumption, and whose log has been read, may have closed the account. */
+    private boolean needsCheck(String provider, List<Ledger> unchecked) {
+        Configuration configuration = state.getConfiguration();
+        List<String> sameBank = configuration.listSameBank(provider);
+        return !unchecked.isEmpty()
+                && (sameBank.contains(configuration.getProvider())
+                        || sameBank.contains(
+                                configuration.getProviderAt(unchecked.getFirst().getEndPosition()))
+                        || !state.getUnexplainedReceipts().getProgress(provider).getHasReachedEnd());
+    }
+
+    /** Without a blocker, the first seconds after a promotion are left to the backlog. */
+    private Subscription createSubscription(boolean blocksSending) {
+        Subscription subscription = new Subscription();
+        subscription.blocksSending = blocksSending;
+        subscription.reachedEndAtMs = context.getMonotonicMs();
+        subscription.nextScanAtMs = subscription.reachedEndAtMs + (blocksSending ? 0 : getIntervalMs() / 2);
+        return subscription;
+    }
+
+    private void startScan(String provider, Subscription subscription) {
+        boolean isPeriodic = !subscription.blocksSending;
+        subscription.running = true;
+        scans.scanNewReceipts(provider, isPeriodic, lastPage -> {
+            long nowMs = context.getMonotonicMs();
+            subscription.running = false;
+            if (lastPage.isPresent()) {
+                subscription.blocksSending = false;
+                subscription.reachedEndAtMs = nowMs;
+                subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
+                subscription.nextScanAtMs = nowMs + lastPage.orElseThrow().getNextRoundDelayMs();
+                startDueScans();
+            } else {
+                subscription.nextScanAtMs = nowMs + subscription.retryDelayMs;
+                subscription.retryDelayMs = Math.min(
+                        2 * subscription.retryDelayMs, isPeriodic ? getIntervalMs() : MAX_BLOCKED_RETRY_DELAY_MS);
+            }
+        });
+    }
+
+    private void confirmAssumptions(List<Ledger> ledgers) {
+        Runnable appendSteps = () -> ledgers.forEach(ledger ->
+                commitLog.append(Reconciler.createStep(ledger, Step.RECEIPTS_READ, LedgerUpdate.newBuilder())));
+        boolean isNewHistory = ledgers.getFirst().getStart().getAssumption() == SealAssumption.NEW_HISTORY;
+        boolean hasReceipts = state.getUnexplainedReceipts().getState().getProgressList().stream()
+                .anyMatch(progress -> progress.getCursor().getOffset() > 0);
+        if (isNewHistory && hasReceipts) {
+            // A shard that has not read an old receipt yet can still give its key to an account of this shard.
+            notices.awaitAllShardsRead(appendSteps);
+        } else {
+            appendSteps.run();
+        }
+    }
+
+    private long getIntervalMs() {
+        return context.getSetting(Setting.RECEIPT_LOG_INTERVAL_MS);
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        String subject = "shard " + context.shard();
+        long unexplainedCount = state.getUnexplainedReceipts().countUnaccepted();
+        if (unexplainedCount > 0) {
+            sink.add(
+                    "unexplained_receipts",
+                    Severity.CRITICAL,
+                    subject,
+                    "The bank has receipts that no payout explains (%d). Their keys are never sent."
+                            .formatted(unexplainedCount),
+                    "Review them with 'payoutdb receipts list'. See 'Unexplained receipts' in the runbook.");
+        }
+        if (state.getLedgers().getOpen().stream()
+                .anyMatch(ledger -> ledger.getStart().hasRestore())) {
+            sink.add(
+                    "restore_unfinished",
+                    Severity.CRITICAL,
+                    subject,
+                    "Its data is from a backup or from old disks, and lacks later payouts. Nothing is sent.",
+                    "Confirm the fence, sign off, and run the later payrolls again. See docs/backups.md.");
+        }
+        subscriptions.forEach((provider, subscription) -> {
+            boolean isBlocked = subscription.blocksSending;
+            long maxAgeMs = isBlocked ? BLOCKED_WARNING_MS : WARNING_INTERVAL_COUNT * getIntervalMs();
+            if (context.getMonotonicMs() - subscription.reachedEndAtMs > maxAgeMs) {
+                sink.add(
+                        "receipt_log_unread",
+                        isBlocked ? Severity.CRITICAL : Severity.WARNING,
+                        subject,
+                        "The receipt log of %s has not been read to its end, so %s."
+                                .formatted(
+                                        provider,
+                                        isBlocked ? "nothing is sent" : "returns and unexplained receipts are late"),
+                        "A long log takes time. Otherwise the gateways' logs say why the bank does not answer.");
+            }
+        });
+    }
+}

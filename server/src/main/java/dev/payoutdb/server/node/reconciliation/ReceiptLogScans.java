@@ -1,0 +1,189 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptLogCursor;
+import dev.payoutdb.core.proto.ReceiptLogProgress;
+import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.ReceiptScan;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.writes.PayoutAppender;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Scans a provider's receipt log, and commits the cursor behind the consequences of each page.
+ *
+ * <p>Two shards together stop the key of an unexplained receipt. The shard of its account stores it, and the shard of
+ * its key claims the key for that account. If another account has the claim already, that account's shard is notified.
+ */
+final class ReceiptLogScans {
+    /** Owns the key of an invalid receipt, which names no account. No payout has this account ID. */
+    private static final String NO_ACCOUNT = "";
+
+    private final ShardContext context;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+    private final ReceiptReader reader;
+    private final ReceiptVerifier verifier;
+    private final RestoreDetector restoreDetector;
+    private final ReceiptNotices notices;
+    private final ShardState state;
+    private final ShardMap shardMap;
+
+    ReceiptLogScans(
+            ShardContext context,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            ReceiptReader reader,
+            ReceiptVerifier verifier,
+            RestoreDetector restoreDetector,
+            ReceiptNotices notices) {
+        this.context = context;
+        this.commitLog = commitLog;
+        this.appender = appender;
+        this.reader = reader;
+        this.verifier = verifier;
+        this.restoreDetector = restoreDetector;
+        this.notices = notices;
+        state = context.getState();
+        shardMap = context.getTopology().getShardMap();
+    }
+
+    /** Scans from the committed cursor. {@code onFinished} gets the last page, or nothing if the end was not reached. */
+    void scanNewReceipts(String provider, boolean isPeriodic, Consumer<Optional<ReceiptPage>> onFinished) {
+        ReceiptLogCursor cursor =
+                state.getUnexplainedReceipts().getProgress(provider).getCursor();
+        new Scan(provider, onFinished).start(cursor, isPeriodic);
+    }
+
+    /** As {@link #scanNewReceipts}, from the start of the log. */
+    void scanAllReceipts(String provider, Consumer<Optional<ReceiptPage>> onFinished) {
+        new Scan(provider, onFinished).start(ReceiptLogCursor.getDefaultInstance(), false);
+    }
+
+    private final class Scan {
+        private final String provider;
+        private final Consumer<Optional<ReceiptPage>> onFinished;
+        private Map<Integer, List<Receipt>> noticesByShard = new TreeMap<>();
+        private ReceiptPage lastPage = ReceiptPage.getDefaultInstance();
+
+        Scan(String provider, Consumer<Optional<ReceiptPage>> onFinished) {
+            this.provider = provider;
+            this.onFinished = onFinished;
+        }
+
+        void start(ReceiptLogCursor cursor, boolean isPeriodic) {
+            ReceiptRead read = ReceiptRead.newBuilder()
+                    .setScan(
+                            ReceiptScan.newBuilder().setIncludeClaimedKeys(true).setPeriodic(isPeriodic))
+                    .setIncludeBodies(true)
+                    .setCursor(cursor.toByteString())
+                    .build();
+            reader.scanProvider(
+                    provider,
+                    read,
+                    this::applyReceipts,
+                    this::completePage,
+                    isComplete -> onFinished.accept(isComplete ? Optional.of(lastPage) : Optional.empty()));
+        }
+
+        private void applyReceipts(List<Receipt> receipts) {
+            boolean hasUnknownRange = state.getLedgers().findOpenForced().isPresent();
+            List<Receipt> ownReceipts = new ArrayList<>();
+            for (Receipt receipt : receipts) {
+                if (!receipt.getInvalidReason().isEmpty()) {
+                    // It names no account, so it may be for a payout of this shard.
+                    ownReceipts.add(receipt);
+                    if (!hasUnknownRange && !state.getLedgers().isWithheld(receipt.getIdempotencyKey())) {
+                        routeInvalidReceipt(receipt);
+                    }
+                    continue;
+                }
+                PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+                int accountShard = shardMap.getAccountShard(request.getAccountId());
+                // A replaced payout has the same account, and this receipt may be the only trace of its key.
+                for (String key : List.of(request.getIdempotencyKey(), request.getReplaces())) {
+                    if (!key.isEmpty() && shardMap.getClaimShard(key) == context.shard()) {
+                        int ownerShard = claimKey(key, request.getAccountId(), receipt);
+                        if (ownerShard != accountShard) {
+                            addNotice(ownerShard, receipt);
+                        }
+                    }
+                }
+                if (accountShard == context.shard()) {
+                    ownReceipts.add(receipt);
+                }
+            }
+            verifier.verify(ownReceipts, ReceiptVerifier.PROVIDER_SOURCE);
+        }
+
+        private void routeInvalidReceipt(Receipt receipt) {
+            String key = receipt.getIdempotencyKey();
+            if (key.isEmpty()) {
+                restoreDetector.observeUnknownKey(receipt, ReceiptVerifier.PROVIDER_SOURCE);
+            }
+            if (shardMap.getClaimShard(key) == context.shard()) {
+                addNotice(key.isEmpty() ? context.shard() : claimKey(key, NO_ACCOUNT, receipt), receipt);
+            }
+        }
+
+        /** Claims {@code key} unless it is taken, and returns the shard of the account that has it. */
+        private int claimKey(String key, String accountId, Receipt receipt) {
+            String owner = state.findClaim(key);
+            if (owner == null) {
+                // After a restore, the claims are rebuilt from the payouts first.
+                owner = restoreDetector.observeUnknownKey(receipt, ReceiptVerifier.PROVIDER_SOURCE)
+                        ? accountId
+                        : appender.claimKey(KeyClaim.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setAccountId(accountId)
+                                        .build())
+                                .accountId();
+            }
+            return owner.equals(NO_ACCOUNT) ? context.shard() : shardMap.getAccountShard(owner);
+        }
+
+        private void addNotice(int shard, Receipt receipt) {
+            noticesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(receipt);
+        }
+
+        private void completePage(ReceiptPage page, Runnable continueScan) {
+            restoreDetector.observeGatewayEpoch(page.getKnownEpoch());
+            if (restoreDetector.isRestoreDetected()) {
+                // The restore epoch, which ends this one, reads the page again.
+                return;
+            }
+            lastPage = page;
+            Map<Integer, List<Receipt>> pageNotices = noticesByShard;
+            noticesByShard = new TreeMap<>();
+            notices.deliverReceipts(pageNotices, () -> {
+                appendProgress(page);
+                continueScan.run();
+            });
+        }
+
+        private void appendProgress(ReceiptPage page) {
+            ReceiptLogProgress committed = state.getUnexplainedReceipts().getProgress(provider);
+            ReceiptLogProgress progress = committed.toBuilder()
+                    .setCursor(page.getLogCursor())
+                    .setHasReachedEnd(
+                            committed.getHasReachedEnd() || page.getNextCursor().isEmpty())
+                    .build();
+            if (!progress.equals(committed) && !restoreDetector.isRestoreDetected()) {
+                commitLog.append(LogRecord.newBuilder().setReceiptLogProgress(progress));
+            }
+        }
+    }
+}

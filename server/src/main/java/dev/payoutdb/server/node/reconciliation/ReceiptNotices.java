@@ -1,0 +1,118 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptNotice;
+import dev.payoutdb.core.proto.ReceiptNoticeReply;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Carries a receipt from the shard of its key to the shard whose account has claimed that key. */
+final class ReceiptNotices {
+    private static final long RETRY_INTERVAL_MS = 500;
+    private static final long REPLY_TIMEOUT_MS = 5_000;
+
+    /** Keeps a notice of the largest payouts under 1 MiB. */
+    private static final int MAX_RECEIPTS_PER_NOTICE = 100;
+
+    private record Notice(int shard, List<Receipt> receipts) {}
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final ReceiptVerifier verifier;
+
+    ReceiptNotices(ShardContext context, Scope scope, CommitLog commitLog, ReceiptVerifier verifier) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.verifier = verifier;
+    }
+
+    void receiveNotice(String peer, Envelope request) {
+        verifier.verifyNotice(request.getReceiptNotice().getReceiptsList());
+        commitLog.awaitAllApplied(() -> context.send(
+                peer,
+                Protos.createReply(request)
+                        .setReceiptNoticeReply(ReceiptNoticeReply.newBuilder()
+                                .setHasReachedEnd(context.getState()
+                                        .getUnexplainedReceipts()
+                                        .hasReachedEnd()))));
+    }
+
+    /** Runs {@code onDelivered} once each other shard has committed what its receipts prove. */
+    void deliverReceipts(Map<Integer, List<Receipt>> receiptsByShard, Runnable onDelivered) {
+        List<Notice> notices = new ArrayList<>();
+        receiptsByShard.forEach((shard, receipts) -> {
+            if (shard == context.shard()) {
+                verifier.verifyNotice(receipts);
+            } else {
+                Lists.partition(receipts, MAX_RECEIPTS_PER_NOTICE)
+                        .forEach(part -> notices.add(new Notice(shard, part)));
+            }
+        });
+        new Delivery(_ -> true, onDelivered).start(notices);
+    }
+
+    /** Runs {@code onRead} once each other shard has read the provider's log to its end, and so delivered its notices. */
+    void awaitAllShardsRead(Runnable onRead) {
+        new Delivery(ReceiptNoticeReply::getHasReachedEnd, onRead)
+                .start(IntStream.range(0, context.getTopology().getShardCount())
+                        .filter(shard -> shard != context.shard())
+                        .mapToObj(shard -> new Notice(shard, List.of()))
+                        .toList());
+    }
+
+    /** Repeats each of some notices until it has a sufficient reply. */
+    private final class Delivery {
+        private final Predicate<ReceiptNoticeReply> isSufficient;
+        private final Runnable onComplete;
+        private final List<Notice> openNotices = new ArrayList<>();
+
+        Delivery(Predicate<ReceiptNoticeReply> isSufficient, Runnable onComplete) {
+            this.isSufficient = isSufficient;
+            this.onComplete = onComplete;
+        }
+
+        void start(List<Notice> notices) {
+            openNotices.addAll(notices);
+            if (notices.isEmpty()) {
+                onComplete.run();
+            }
+            notices.forEach(this::sendNotice);
+        }
+
+        /** Only a primary answers, so all nodes of the shard are asked. */
+        private void sendNotice(Notice notice) {
+            if (!openNotices.contains(notice)) {
+                return;
+            }
+            scope.schedule(RETRY_INTERVAL_MS, () -> sendNotice(notice));
+            for (ProcessSpec node : context.getTopology().getNodes(notice.shard())) {
+                scope.request(
+                        node.name(),
+                        Envelope.newBuilder()
+                                .setShard(notice.shard())
+                                .setReceiptNotice(ReceiptNotice.newBuilder().addAllReceipts(notice.receipts())),
+                        REPLY_TIMEOUT_MS,
+                        reply -> {
+                            if (isSufficient.test(reply.getReceiptNoticeReply())
+                                    && openNotices.remove(notice)
+                                    && openNotices.isEmpty()) {
+                                onComplete.run();
+                            }
+                        },
+                        () -> {});
+            }
+        }
+    }
+}

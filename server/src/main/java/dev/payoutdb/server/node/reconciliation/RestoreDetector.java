@@ -1,0 +1,78 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.proto.LedgerUpdate;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ShardState;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether evidence disproves a seal's assumption that the witnesses' disks were current, and commits that.
+ * Without such an assumption, the same evidence is only an anomaly of its own key.
+ */
+final class RestoreDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreDetector.class);
+
+    private final ShardState state;
+    private final CommitLog commitLog;
+    private boolean detected;
+
+    RestoreDetector(ShardState state, CommitLog commitLog) {
+        this.state = state;
+        this.commitLog = commitLog;
+    }
+
+    /** Returns whether a restore epoch will follow this one, and read the provider's log from the committed cursor. */
+    boolean isRestoreDetected() {
+        return detected || state.getLedgers().findDisproved().isPresent();
+    }
+
+    /** Considers a receipt without a payout or without a claim, and returns {@link #isRestoreDetected}. */
+    @CanIgnoreReturnValue
+    boolean observeUnknownKey(Receipt receipt, String source) {
+        if (!mayPrecedeCluster(source)
+                && !state.getUnexplainedReceipts().belongsToOtherSystem(receipt.getIdempotencyKey())) {
+            disproveAssumption("receipt_id=" + receipt.getReceiptId() + " is for a key that this shard does not know.");
+        }
+        return isRestoreDetected();
+    }
+
+    /** Considers the receipt of a payout that is in no batch, and returns {@link #isRestoreDetected}. */
+    boolean observeUnsentPayout(Receipt receipt, String source) {
+        if (!mayPrecedeCluster(source)) {
+            disproveAssumption(
+                    "receipt_id=" + receipt.getReceiptId() + " is for a payout that this shard has not sent.");
+        }
+        return isRestoreDetected();
+    }
+
+    /** The first read of the log cannot tell the receipt of a lost send from one that precedes the cluster. */
+    private boolean mayPrecedeCluster(String source) {
+        return source.equals(ReceiptVerifier.PROVIDER_SOURCE)
+                && !state.getUnexplainedReceipts().hasReachedEnd();
+    }
+
+    /** A primary that can still commit has no successor, so a later {@code knownEpoch} belongs to a lost history. */
+    void observeGatewayEpoch(long knownEpoch) {
+        if (knownEpoch > commitLog.getEpoch()) {
+            disproveAssumption("A gateway knows epoch=" + knownEpoch + ", which this shard does not.");
+        }
+    }
+
+    private void disproveAssumption(String reason) {
+        Optional<Ledger> ledger = state.getLedgers().findPossibleRestore();
+        if (ledger.isPresent() && !isRestoreDetected()) {
+            detected = true;
+            LOG.error("The shard's data is from a backup or from old disks: {}", reason);
+            commitLog.append(Reconciler.createStep(
+                    ledger.orElseThrow(),
+                    Step.RESTORE_DETECTED,
+                    LedgerUpdate.newBuilder().setReason(reason)));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.ShardState;
+
+/** Appends the receipts that no batch explains, unless the state has them. */
+final class UnexplainedReceiptAppender {
+    private final ShardState state;
+    private final CommitLog commitLog;
+
+    UnexplainedReceiptAppender(ShardState state, CommitLog commitLog) {
+        this.state = state;
+        this.commitLog = commitLog;
+    }
+
+    /** Stops the key of {@code receipt}, which has no payout, and the key that it replaces. */
+    void appendUnknownKey(Receipt receipt, String source) {
+        Kind kind = receipt.getInvalidReason().isEmpty() ? Kind.UNKNOWN_KEY : Kind.INVALID;
+        appendFinding(receipt.getIdempotencyKey(), kind, receipt, source);
+        String replacedKey =
+                Protos.parse(PayoutRequest.parser(), receipt.getBody()).getReplaces();
+        if (!replacedKey.isEmpty() && receipt.getReturnedReceiptId().isEmpty()) {
+            appendFinding(replacedKey, Kind.UNKNOWN_REPLACEMENT, receipt, source);
+        }
+    }
+
+    void appendUnsentPayout(Receipt receipt, String source) {
+        appendFinding(receipt.getIdempotencyKey(), Kind.NEVER_SENT, receipt, source);
+    }
+
+    private void appendFinding(String idempotencyKey, Kind kind, Receipt receipt, String source) {
+        PayoutRequest received = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        UnexplainedReceipt finding = UnexplainedReceipt.newBuilder()
+                .setIdempotencyKey(idempotencyKey)
+                .setKind(kind)
+                .setReceipt(receipt.toBuilder().clearBody())
+                .setAccountId(received.getAccountId())
+                .setAmountMinor(received.getAmountMinor())
+                .setCurrency(received.getCurrency())
+                .setSource(source)
+                .build();
+        if (!state.getUnexplainedReceipts().contains(finding)) {
+            commitLog.append(LogRecord.newBuilder().setUnexplainedReceipt(finding));
+        }
+    }
+}
