@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -73,7 +74,17 @@ public interface BankProvider extends AutoCloseable {
                 .setReceiptId(receiptId)
                 .setDeclined(declined)
                 .setRequestHash(RequestHash.compute(body))
+                .setPaymentHash(PaymentHash.compute(echoedRequest))
                 .setBody(body)
+                .build();
+    }
+
+    /** Builds a return: the money of the receipt {@code returnedReceiptId} came back. It is not an arrival. */
+    static Receipt createReturn(PayoutRequest echoedRequest, String receiptId, String returnedReceiptId, String code) {
+        checkArgument(!returnedReceiptId.isEmpty(), "returnedReceiptId must not be empty");
+        return createReceipt(echoedRequest, receiptId, true).toBuilder()
+                .setReturnedReceiptId(returnedReceiptId)
+                .setCode(code)
                 .build();
     }
 

@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
@@ -20,6 +21,7 @@ import java.util.List;
 /** The request and reply bodies of the HTTP provider API. */
 final class ProviderJson {
     private static final int ESTIMATED_PAYOUT_BYTES = 300;
+    private static final int MAX_CODE_LENGTH = 64;
 
     private ProviderJson() {}
 
@@ -123,11 +125,18 @@ final class ProviderJson {
         if (echoedRequest.getAmountMinor() <= 0) {
             throw new InvalidPayoutException("amount_minor", "must be positive");
         }
-        boolean declined = fields.result.equals("declined");
-        if (!declined && !fields.result.equals("paid")) {
-            throw new InvalidPayoutException("result", "must be paid or declined");
-        }
-        return BankProvider.createReceipt(echoedRequest, fields.receiptId, declined);
+        return switch (fields.result) {
+            case "paid" -> BankProvider.createReceipt(echoedRequest, fields.receiptId, false);
+            case "declined" ->
+                BankProvider.createReceipt(echoedRequest, fields.receiptId, true).toBuilder()
+                        .setCode(fields.code)
+                        .build();
+            case "returned" -> {
+                requireField("returned_receipt_id", !fields.returnedReceiptId.isEmpty());
+                yield BankProvider.createReturn(echoedRequest, fields.receiptId, fields.returnedReceiptId, fields.code);
+            }
+            default -> throw new InvalidPayoutException("result", "must be paid, declined or returned");
+        };
     }
 
     private static void requireField(String name, boolean isPresent) throws InvalidPayoutException {
@@ -139,13 +148,17 @@ final class ProviderJson {
     private static final class ReceiptFields implements PayoutJson.ExtraFieldReader {
         private String receiptId = "";
         private String result = "";
+        private String code = "";
+        private String returnedReceiptId = "";
 
         @Override
         public void readField(String name, JsonParser parser) throws IOException {
-            if (name.equals("receipt_id")) {
-                receiptId = parser.getValueAsString("");
-            } else if (name.equals("result")) {
-                result = parser.getValueAsString("");
+            switch (name) {
+                case "receipt_id" -> receiptId = parser.getValueAsString("");
+                case "result" -> result = Ascii.toLowerCase(parser.getValueAsString(""));
+                case "code" -> code = Ascii.truncate(parser.getValueAsString(""), MAX_CODE_LENGTH, "...");
+                case "returned_receipt_id" -> returnedReceiptId = parser.getValueAsString("");
+                default -> {}
             }
             parser.skipChildren();
         }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.outbox;
 
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.BatchQuery;
@@ -10,6 +11,7 @@ import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -176,13 +178,12 @@ public final class BatchMonitor {
                                     : Disposition.CLOSED);
             Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
             for (Receipt receipt : status.getReceiptsList()) {
-                if (!members.remove(receipt.getIdempotencyKey())) {
+                // A return is no arrival. It is recorded when the provider's log is read.
+                if (!receipt.getReturnedReceiptId().isEmpty() || !members.remove(receipt.getIdempotencyKey())) {
                     continue;
                 }
-                if (receipt.getRequestHash()
-                        .equals(state.getPayoutView(receipt.getIdempotencyKey())
-                                .getEvidence()
-                                .getRequestHash())) {
+                StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
+                if (PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
                     outcome.addReceipts(toEvidence(receipt));
                 } else {
                     outcome.addConflicts(
@@ -199,6 +200,10 @@ public final class BatchMonitor {
 
     /** Returns the part of {@code receipt} that goes into the log. */
     public static Receipt toEvidence(Receipt receipt) {
-        return receipt.toBuilder().clearRequestHash().clearBody().build();
+        return receipt.toBuilder()
+                .clearRequestHash()
+                .clearPaymentHash()
+                .clearBody()
+                .build();
     }
 }

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.writes;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
@@ -9,6 +10,7 @@ import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.RecoveredBody;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -104,6 +106,7 @@ public final class PayoutAppender implements StateListener {
                                 .setAmountMinor(request.getAmountMinor())
                                 .setCurrency(request.getCurrency())
                                 .setRequestHash(RequestHash.compute(body))
+                                .setPaymentHash(PaymentHash.compute(request))
                                 .setReplaces(request.getReplaces())
                                 .setPayRunId(selectPayRun(submission))
                                 .setSubmittedBy(submission.submittedBy())
@@ -121,14 +124,26 @@ public final class PayoutAppender implements StateListener {
             StoredPayoutOrBuilder payout, ByteString body, ByteString bodyHash, GapStatus status, String source) {
         if (payout.getGapStatus() == GapStatus.UNRESOLVED
                 && bodyHash.equals(payout.getEvidence().getRequestHash())) {
-            commitLog.append(
-                    LogRecord.newBuilder()
-                            .setRecoveredBody(RecoveredBody.newBuilder()
-                                    .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
-                                    .setStatus(status)
-                                    .setSource(source)),
-                    body);
+            appendBody(payout, body, status, source);
         }
+    }
+
+    /** Gives an unresolved payout the provider's echo as its body, which may lack the metadata or spell the name otherwise. */
+    public void reconstructBody(StoredPayoutOrBuilder payout, Receipt matchingReceipt, String source) {
+        if (payout.getGapStatus() == GapStatus.UNRESOLVED
+                && !matchingReceipt.getBody().isEmpty()) {
+            appendBody(payout, matchingReceipt.getBody(), GapStatus.RECONSTRUCTED, source);
+        }
+    }
+
+    private void appendBody(StoredPayoutOrBuilder payout, ByteString body, GapStatus status, String source) {
+        commitLog.append(
+                LogRecord.newBuilder()
+                        .setRecoveredBody(RecoveredBody.newBuilder()
+                                .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
+                                .setStatus(status)
+                                .setSource(source)),
+                body);
     }
 
     @Override

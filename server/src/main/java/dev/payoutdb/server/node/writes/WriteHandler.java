@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.ClaimFence;
@@ -195,7 +196,12 @@ public final class WriteHandler {
 
     private WriteResult compareWithExisting(String key, ByteString body) {
         StoredPayout existing = state.getPayout(key);
-        boolean isSame = existing.getEvidence().getRequestHash().equals(RequestHash.compute(body));
+        // A payout that is known only from its receipt has the request hash of the provider's echo.
+        boolean isSame = existing.getEvidence().getRequestHash().equals(RequestHash.compute(body))
+                || (existing.getEvidence().getForcedLedgerEpoch() != 0
+                        && existing.getEvidence()
+                                .getPaymentHash()
+                                .equals(PaymentHash.compute(Protos.parse(PayoutRequest.parser(), body))));
         return createResult(isSame ? Outcome.REPLAYED : Outcome.CONFLICT)
                 .setPayout(existing)
                 .build();

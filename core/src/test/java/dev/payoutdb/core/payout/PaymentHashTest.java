@@ -1,0 +1,58 @@
+package dev.payoutdb.core.payout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PaymentHashTest {
+    private static final String REQUEST = """
+            idempotency_key: "k" account_id: "a" amount_minor: 100 currency: "EUR"
+            destination { routing_number: "0110" account_number: "DE8937" holder_name: "Zoe" }
+            """;
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            destination { holder_name: "ZOE" }        | true
+            destination { account_number: "de89 37" } | true
+            destination { routing_number: "01-10" }   | true
+            reference: "PAYROLL"                      | true
+            metadata { key: "m" value: "v" }          | true
+            currency: "eur"                           | true
+            destination { routing_number: "110" }     | false
+            destination { account_number: "DE8938" }  | false
+            idempotency_key: "K"                      | false
+            account_id: "b"                           | false
+            amount_minor: 101                         | false
+            currency: "USD"                           | false
+            replaces: "j"                             | false
+            """)
+    void matchesOnWhatMovesTheMoney(String change, boolean expected) throws TextFormat.ParseException {
+        PayoutRequest request = TextFormat.parse(REQUEST, PayoutRequest.class);
+        PayoutRequest echo = request.toBuilder()
+                .mergeFrom(TextFormat.parse(change, PayoutRequest.class))
+                .build();
+        Receipt receipt = Receipt.newBuilder()
+                .setRequestHash(RequestHash.compute(echo.toByteString()))
+                .setPaymentHash(PaymentHash.compute(echo))
+                .build();
+        PayoutEvidence version1 = PayoutEvidence.newBuilder()
+                .setRequestHash(RequestHash.compute(request.toByteString()))
+                .build();
+        PayoutEvidence version2 = version1.toBuilder()
+                .setPaymentHash(PaymentHash.compute(request))
+                .build();
+
+        assertThat(PaymentHash.matchesReceipt(version2, ByteString.EMPTY, receipt))
+                .isEqualTo(expected);
+        assertThat(PaymentHash.matchesReceipt(version1, request.toByteString(), receipt))
+                .isEqualTo(expected);
+        assertThat(PaymentHash.matchesReceipt(version1, ByteString.EMPTY, receipt))
+                .isFalse();
+    }
+}
