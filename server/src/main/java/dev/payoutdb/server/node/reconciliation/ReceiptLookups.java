@@ -18,6 +18,7 @@ import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -108,32 +110,63 @@ final class ReceiptLookups {
                         KEYS_PER_LOOKUP));
             }
         }
-        continuePass(indexes, 0, onFinished);
+        continuePass(indexes, 0, new HashSet<>(), onFinished);
     }
 
     private void continuePass(
-            Deque<LongFunction<List<IndexEntry>>> indexes, long afterPosition, Consumer<Boolean> onFinished) {
+            Deque<LongFunction<List<IndexEntry>>> indexes,
+            long afterPosition,
+            Set<String> failedProviders,
+            Consumer<Boolean> onFinished) {
         if (indexes.isEmpty()) {
-            hasCompletedPass = true;
-            onFinished.accept(true);
+            hasCompletedPass |= failedProviders.isEmpty();
+            onFinished.accept(failedProviders.isEmpty());
             return;
         }
         List<IndexEntry> entries = indexes.getFirst().apply(afterPosition);
         if (entries.isEmpty()) {
             indexes.removeFirst();
-            continuePass(indexes, 0, onFinished);
+            continuePass(indexes, 0, failedProviders, onFinished);
             return;
         }
-        Runnable next = () -> continuePass(indexes, entries.getLast().position(), onFinished);
+        Runnable next = () -> continuePass(indexes, entries.getLast().position(), failedProviders, onFinished);
         List<StoredPayout> payouts = entries.stream()
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
                 .filter(this::needsReceipt)
+                .filter(payout -> !failedProviders.contains(getProvider(payout)))
                 .toList();
         if (payouts.isEmpty()) {
             scope.schedule(0, next);
         } else {
-            lookUp(payouts, isComplete -> (isComplete ? next : (Runnable) () -> onFinished.accept(false)).run());
+            // A retired provider that does not answer must not hold up the payouts of the one in force.
+            lookUpByProvider(payouts, failedProviders, () -> {
+                if (failedProviders.contains(state.getConfiguration().getProvider())) {
+                    onFinished.accept(false);
+                } else {
+                    next.run();
+                }
+            });
         }
+    }
+
+    /** Asks about each payout the provider that got its batch, because another one's empty answer proves nothing. */
+    private void lookUpByProvider(List<StoredPayout> payouts, Set<String> failedProviders, Runnable onFinished) {
+        if (payouts.isEmpty()) {
+            onFinished.run();
+            return;
+        }
+        String provider = getProvider(payouts.getFirst());
+        Predicate<StoredPayout> isOfProvider = payout -> getProvider(payout).equals(provider);
+        lookUp(provider, payouts.stream().filter(isOfProvider).toList(), isComplete -> {
+            if (!isComplete) {
+                failedProviders.add(provider);
+            }
+            lookUpByProvider(payouts.stream().filter(isOfProvider.negate()).toList(), failedProviders, onFinished);
+        });
+    }
+
+    private String getProvider(StoredPayout payout) {
+        return state.getConfiguration().getProviderAt(Math.max(payout.getBatchPosition(), payout.getCommitPosition()));
     }
 
     /** Format version 1 withheld a payout whose receipt did not match, and did not store that receipt. */
@@ -146,7 +179,7 @@ final class ReceiptLookups {
                 : payout.getGapStatus() == GapStatus.UNRESOLVED;
     }
 
-    private void lookUp(List<StoredPayout> payouts, Consumer<Boolean> onFinished) {
+    private void lookUp(String provider, List<StoredPayout> payouts, Consumer<Boolean> onFinished) {
         KeyList.Builder keys = KeyList.newBuilder();
         payouts.forEach(payout -> keys.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey()));
         List<StoredPayout> pastBound =
@@ -154,6 +187,7 @@ final class ReceiptLookups {
         ReceiptRead read =
                 ReceiptRead.newBuilder().setLookup(keys).setIncludeBodies(true).build();
         reader.readProvider(
+                provider,
                 read,
                 receipts -> {
                     // A payout whose receipt is invalid stays uncertain, and the next pass asks again.
