@@ -31,10 +31,10 @@ public enum Setting {
     NODE_RETENTION_POSITIONS(500_000, 0, Integer.MAX_VALUE),
     /** Positions that nodes keep in addition while a region lags. A follower that is further behind loads a snapshot. */
     NODE_MAX_LAG_POSITIONS(1_500_000, 0, Integer.MAX_VALUE),
-    /** The number of retained chunks at which a witness refuses appends. Its heap needs 64 bytes for each. */
-    WITNESS_CAPACITY_CHUNKS(32 << 20, 1, Integer.MAX_VALUE),
-    /** The journal size at which a witness refuses appends. */
-    WITNESS_CAPACITY_BYTES(16L << 30, 1, 1L << 50),
+    /** The number of index entries at which a witness refuses appends. Many small chunks share one. */
+    WITNESS_CAPACITY_CHUNKS(12 << 20, 1, Integer.MAX_VALUE),
+    /** The journal size at which a witness refuses appends, unless its disk is nearly full earlier. */
+    WITNESS_CAPACITY_BYTES(256L << 30, 1, 1L << 50),
     /** The size at which a journal begins its next file. */
     LOG_SEGMENT_BYTES(32 << 20, 1, Integer.MAX_VALUE),
     /** How long changed rows stay in memory before they are written to the key-value store. */
