@@ -10,15 +10,19 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * One arrival.
+ * One arrival, or the return of one.
  *
  * @param index the number of earlier receipts in the log
  */
-record LoggedReceipt(int index, long receivedAtMs, boolean declined, PayoutRequest payout) {
+record LoggedReceipt(int index, long receivedAtMs, ReceiptResult result, PayoutRequest payout) {
     private static final String ID_PREFIX = "rcpt_";
     private static final int ESTIMATED_JSON_BYTES = 400;
 
     String getId() {
+        return formatId(index);
+    }
+
+    static String formatId(int index) {
         return ID_PREFIX + (index + 1);
     }
 
@@ -66,7 +70,7 @@ record LoggedReceipt(int index, long receivedAtMs, boolean declined, PayoutReque
             generator.writeStartObject();
             PayoutJson.writeRequestFields(generator, receipt.payout);
             generator.writeStringField("receipt_id", receipt.getId());
-            generator.writeStringField("result", receipt.declined ? "declined" : "paid");
+            receipt.result.writeFields(generator);
             generator.writeStringField("received_at", formattedTime);
             generator.writeEndObject();
         }

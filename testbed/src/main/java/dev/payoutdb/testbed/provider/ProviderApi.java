@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -99,6 +101,7 @@ final class ProviderApi {
             case "POST /v1/submissions" -> handleSubmission(request, settings);
             case "POST /v1/receipts/lookup" -> handleLookup(request, settings);
             case "GET /v1/receipts" -> handleList(request, settings);
+            case "POST /v1/returns" -> handleReturns(request);
             case "GET /v1/limits" -> createReply("{}");
             case "GET /v1/settings" -> createReply(settings.toJson());
             case "PUT /v1/settings" ->
@@ -144,6 +147,9 @@ final class ProviderApi {
                     if (drawEvent(settings.errorAfterAcceptanceProbability())) {
                         throw new Refusal(500, "internal_error", "Simulated failure");
                     }
+                    if (drawEvent(settings.throttleAfterAcceptanceProbability())) {
+                        throw new Refusal(429, "rate_limited", "Simulated throttling of a logged request");
+                    }
                     return reply;
                 });
     }
@@ -153,9 +159,29 @@ final class ProviderApi {
         if (payouts.size() > settings.maxPayoutsPerRequest()) {
             throw new Refusal(413, "too_many_payouts", describeExcess(payouts.size(), settings));
         }
+        if (drawEvent(settings.rejectionProbability())) {
+            throw new Refusal(422, "insufficient_funds", "Simulated rejection");
+        }
+        if (payouts.stream()
+                .anyMatch(payout ->
+                        payout.getDestination().getAccountNumber().equals(settings.rejectedAccountNumber()))) {
+            throw new Refusal(422, "invalid_destination", "A payout has an unacceptable account number");
+        }
         return payouts.stream()
-                .map(payout -> new ReceiptLog.Arrival(payout, drawEvent(settings.declineProbability())))
+                .map(payout -> new ReceiptLog.Arrival(
+                        settings.normalizesPayouts() ? normalizePayout(payout) : payout,
+                        drawEvent(settings.declineProbability())
+                                ? new ReceiptResult.Declined()
+                                : new ReceiptResult.Paid()))
                 .toList();
+    }
+
+    private static PayoutRequest normalizePayout(PayoutRequest payout) {
+        PayoutRequest.Builder normalized = payout.toBuilder().clearMetadata();
+        normalized
+                .getDestinationBuilder()
+                .setHolderName(payout.getDestination().getHolderName().toUpperCase(Locale.ROOT));
+        return normalized.build();
     }
 
     private Future<List<LoggedReceipt>> appendAfterHold(List<ReceiptLog.Arrival> arrivals, int holdMs) {
@@ -167,6 +193,27 @@ final class ProviderApi {
 
     private Future<List<LoggedReceipt>> appendArrivals(List<ReceiptLog.Arrival> arrivals) {
         return Future.fromCompletionStage(log.append(arrivals), vertx.getOrCreateContext());
+    }
+
+    private Future<byte[]> handleReturns(HttpServerRequest request) {
+        String code = request.getParam("code", "R02");
+        checkArgument(code.matches("R[0-9]{2}"), "code must be R and two digits, was %s", code);
+        return readBody(request)
+                .compose(body -> runBlocking(() -> LoggedReceipt.encodeReceipts(
+                        appendReturns(ProviderRequests.parseLookup(body), Integer.parseInt(code.substring(1))))));
+    }
+
+    /** Returns the payment of each key whose newest receipt is paid. It blocks until the returns are logged. */
+    private synchronized List<LoggedReceipt> appendReturns(List<String> keys, int codeNumber) throws IOException {
+        List<ReceiptLog.Arrival> returns = new ArrayList<>();
+        for (String key : new LinkedHashSet<>(keys)) {
+            log.findReceipts(key).stream()
+                    .max(Comparator.comparingInt(LoggedReceipt::index))
+                    .filter(receipt -> receipt.result() instanceof ReceiptResult.Paid)
+                    .ifPresent(paid -> returns.add(new ReceiptLog.Arrival(
+                            paid.payout(), new ReceiptResult.Returned(paid.index(), codeNumber))));
+        }
+        return log.append(returns).join();
     }
 
     private Future<byte[]> handleLookup(HttpServerRequest request, ProviderSettings settings) {

@@ -28,10 +28,14 @@ public record ProviderSettings(
         double errorAfterAcceptanceProbability,
         double holdProbability,
         int holdMs,
-        int visibilityDelayMs) {
+        int visibilityDelayMs,
+        double throttleAfterAcceptanceProbability,
+        double rejectionProbability,
+        String rejectedAccountNumber,
+        boolean normalizesPayouts) {
 
     public static final ProviderSettings DEFAULTS =
-            new ProviderSettings(40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0);
+            new ProviderSettings(40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false);
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -51,6 +55,8 @@ public record ProviderSettings(
         checkProbability("hold_probability", holdProbability);
         checkMinimum("hold_ms", holdMs, 0);
         checkMinimum("visibility_delay_ms", visibilityDelayMs, 0);
+        checkProbability("throttle_after_acceptance_probability", throttleAfterAcceptanceProbability);
+        checkProbability("rejection_probability", rejectionProbability);
     }
 
     /**

@@ -32,7 +32,7 @@ final class ReceiptLog implements AutoCloseable {
     private static final int MAX_PAYLOAD_BYTES = 1 << 14;
     private static final int RECOVERY_BUFFER_BYTES = 4 << 20;
 
-    record Arrival(PayoutRequest payout, boolean declined) {}
+    record Arrival(PayoutRequest payout, ReceiptResult result) {}
 
     private record Append(List<Arrival> arrivals, CompletableFuture<List<LoggedReceipt>> result) {}
 
@@ -159,18 +159,19 @@ final class ReceiptLog implements AutoCloseable {
         for (Append append : group) {
             List<LoggedReceipt> receipts = new ArrayList<>(append.arrivals().size());
             for (Arrival arrival : append.arrivals()) {
-                receipts.add(
-                        new LoggedReceipt(index.getSize(), lastReceivedAtMs, arrival.declined(), arrival.payout()));
+                receipts.add(new LoggedReceipt(index.getSize(), lastReceivedAtMs, arrival.result(), arrival.payout()));
                 endOffset += getRecordBytes(arrival);
-                addToIndex(arrival.payout().getIdempotencyKey(), endOffset);
+                addToIndex(receipts.getLast(), endOffset);
             }
             append.result().complete(receipts);
         }
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes at a time.
-    private void addToIndex(String key, long endOffset) throws IOException {
-        if (!findReceipts(key).isEmpty()) {
+    private void addToIndex(LoggedReceipt receipt, long endOffset) throws IOException {
+        String key = receipt.payout().getIdempotencyKey();
+        if (!(receipt.result() instanceof ReceiptResult.Returned)
+                && !findReceipts(key).isEmpty()) {
             duplicateCount++;
         }
         index.add(key, endOffset);
@@ -184,7 +185,7 @@ final class ReceiptLog implements AutoCloseable {
             while (hasWholeRecord(buffer)) {
                 LoggedReceipt receipt = decodeRecord(buffer, index.getSize());
                 lastReceivedAtMs = receipt.receivedAtMs();
-                addToIndex(receipt.payout().getIdempotencyKey(), offset + buffer.position());
+                addToIndex(receipt, offset + buffer.position());
             }
             if (buffer.position() == 0) {
                 break;
@@ -213,7 +214,8 @@ final class ReceiptLog implements AutoCloseable {
             int start = records.position();
             int payloadBytes = getRecordBytes(arrival) - HEADER_BYTES;
             records.putInt(payloadBytes).putInt(0);
-            records.putLong(lastReceivedAtMs).put((byte) (arrival.declined() ? 1 : 0));
+            records.putLong(lastReceivedAtMs);
+            arrival.result().writeTo(records);
             records.put(arrival.payout().toByteArray());
             records.putInt(start + Integer.BYTES, computeChecksum(records, start + HEADER_BYTES, payloadBytes));
         }
@@ -229,12 +231,12 @@ final class ReceiptLog implements AutoCloseable {
             throw createCorruptionError(receiptIndex);
         }
         long receivedAtMs = buffer.getLong();
-        boolean declined = buffer.get() != 0;
-        int bodyBytes = payloadBytes - FIXED_PAYLOAD_BYTES;
+        ReceiptResult result = ReceiptResult.readFrom(buffer);
+        int bodyBytes = payloadBytes - Long.BYTES - result.getByteCount();
         PayoutRequest payout =
                 PayoutRequest.parser().parseFrom(buffer.array(), buffer.arrayOffset() + buffer.position(), bodyBytes);
         buffer.position(buffer.position() + bodyBytes);
-        return new LoggedReceipt(receiptIndex, receivedAtMs, declined, payout);
+        return new LoggedReceipt(receiptIndex, receivedAtMs, result, payout);
     }
 
     private ByteBuffer readBytes(long offset, int length) throws IOException {
@@ -253,7 +255,10 @@ final class ReceiptLog implements AutoCloseable {
     }
 
     private static int getRecordBytes(Arrival arrival) {
-        return HEADER_BYTES + FIXED_PAYLOAD_BYTES + arrival.payout().getSerializedSize();
+        return HEADER_BYTES
+                + Long.BYTES
+                + arrival.result().getByteCount()
+                + arrival.payout().getSerializedSize();
     }
 
     private static int computeChecksum(ByteBuffer buffer, int offset, int length) {

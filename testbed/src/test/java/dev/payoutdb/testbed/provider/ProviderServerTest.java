@@ -64,6 +64,23 @@ class ProviderServerTest {
     }
 
     @Test
+    void returnsAPaidPayoutOnceAndCountsNoDuplicate() throws Exception {
+        String keys = "{\"idempotency_keys\": [\"b\", \"z\"]}";
+        callApi(200, "POST", "/v1/submissions", createSubmission("a", "b"));
+        callApi(200, "POST", "/v1/returns?code=R04", keys);
+        callApi(200, "POST", "/v1/returns", keys);
+        server.close();
+        startServer();
+
+        JsonNode log = callApi(200, "GET", "/v1/receipts", "");
+        assertThat(log.findValuesAsText("result")).containsExactly("paid", "paid", "returned");
+        assertThat(log.findValuesAsText("returned_receipt_id")).containsExactly("rcpt_2");
+        assertThat(log.findValuesAsText("code")).containsExactly("R04");
+        assertThat(callApi(200, "GET", "/v1/stats", "").get("duplicate_count").asInt())
+                .isZero();
+    }
+
+    @Test
     void keepsItsLogAndANewDirectoryPrivate() throws IOException {
         Path newDirectory = directory.resolve("new");
         ProviderServer.start(newDirectory, "127.0.0.1", 0, TOKEN).close();

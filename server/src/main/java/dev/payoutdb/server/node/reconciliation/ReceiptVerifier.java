@@ -1,10 +1,9 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Contradiction;
-import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -184,14 +183,11 @@ final class ReceiptVerifier {
             String source,
             boolean hasUnknownRange,
             BatchOutcome.Builder outcome) {
-        if (!receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
+        if (!PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
             return "receipt_id=%s is for other content than the payout with this key."
                     .formatted(receipt.getReceiptId());
         }
-        if (!receipt.getBody().isEmpty() && payout.getGapStatus() == GapStatus.UNRESOLVED) {
-            appender.restoreBody(
-                    payout, receipt.getBody(), RequestHash.compute(receipt.getBody()), GapStatus.RECONSTRUCTED, source);
-        }
+        appender.reconstructBody(payout, receipt, source);
         if (!payout.getReceiptId().isEmpty()) {
             boolean isResultEqual = receipt.getDeclined() == PayoutRules.isDeclinedOnArrival(payout);
             return isResultEqual

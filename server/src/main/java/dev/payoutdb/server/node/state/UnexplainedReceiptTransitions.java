@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutReturn;
@@ -47,7 +48,7 @@ final class UnexplainedReceiptTransitions {
                             .setCode(receipt.getCode())
                             .build(),
                     stamp);
-        } else if (payout.getReceiptId().isEmpty() && isSamePayment(finding, payout.getEvidence())) {
+        } else if (payout.getReceiptId().isEmpty() && isSamePayment(finding, payout)) {
             results.applyReceipt(receipt, stamp);
         } else if (payout.getReceiptId().isEmpty() || !payout.getReceiptId().equals(receipt.getReceiptId())) {
             results.applyConflict(createConflict(finding), stamp);
@@ -55,12 +56,9 @@ final class UnexplainedReceiptTransitions {
     }
 
     /** A finding without an account is from a gateway's disk, which alone proves no payment. */
-    private static boolean isSamePayment(UnexplainedReceipt finding, PayoutEvidence evidence) {
-        Receipt receipt = finding.getReceipt();
+    private static boolean isSamePayment(UnexplainedReceipt finding, StoredPayoutOrBuilder payout) {
         return (finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty())
-                && (receipt.getRequestHash().equals(evidence.getRequestHash())
-                        || (!evidence.getPaymentHash().isEmpty()
-                                && receipt.getPaymentHash().equals(evidence.getPaymentHash())));
+                && PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), finding.getReceipt());
     }
 
     private static ConflictingReceipt createConflict(UnexplainedReceipt finding) {
