@@ -2,6 +2,7 @@ package dev.payoutdb.server.coordinator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.ClusterRecords;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
@@ -12,6 +13,7 @@ import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.health.ConditionCodes;
+import dev.payoutdb.server.protocol.RecordReplica;
 import io.micrometer.core.instrument.Gauge;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,7 +40,15 @@ public final class Coordinator {
     private final ReadBatcher quorumReads;
     private volatile long lostSiteCount;
 
-    public Coordinator(Environment environment, CoordinationStore store) {
+    private final RecordReplica records;
+
+    /** {@code recordWriter} makes a change of {@code storedRecords} durable before it returns. */
+    public Coordinator(
+            Environment environment,
+            CoordinationStore store,
+            ClusterRecords storedRecords,
+            Consumer<ClusterRecords> recordWriter) {
+        records = new RecordReplica(environment, true, storedRecords, recordWriter);
         this.environment = environment;
         this.store = store;
         localReads = new ReadBatcher(environment.loop(), store, false);
@@ -48,6 +58,7 @@ public final class Coordinator {
     /** Starts to receive requests. It is called on the event loop. */
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
+        records.start();
         environment.conditions().addSource(this::reportLostSites);
         pollSites();
         Gauge.builder("payoutdb.coordinator.lost.sites", () -> lostSiteCount).register(environment.metrics());
@@ -67,6 +78,10 @@ public final class Coordinator {
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
+        if (envelope.hasRecordExchange()) {
+            records.receive(peer, envelope);
+            return;
+        }
         CoordinatorRequest request = envelope.getCoordinatorRequest();
         // Sampled before the operation, because what was read before the members were in contact may be rolled back.
         boolean continuous = store.isContinuous();
@@ -103,7 +118,8 @@ public final class Coordinator {
 
     private void readCluster(int shard, ReadCluster request, Consumer<CoordinatorReply> replySender) {
         ReadBatcher reads = request.getThroughQuorumWrite() ? quorumReads : localReads;
-        reads.readCluster(cluster -> {
+        reads.readCluster(stored -> {
+            CoordinatorReply cluster = mergeSites(stored);
             CoordinatorReply.Builder reply = CoordinatorReply.newBuilder();
             cluster.getSiteRecordsMap().values().stream()
                     .filter(DeclareSite::getLost)
@@ -131,13 +147,42 @@ public final class Coordinator {
                 .setThroughQuorumWrite(true)
                 .setSiteRecords(true)
                 .build();
-        store.declareSite(declaration, () -> environment.loop().execute(() -> readCluster(0, read, replySender)));
+        Runnable sendReply =
+                () -> readCluster(0, read, reply -> records.awaitSecondCopy(() -> replySender.accept(reply)));
+        if (records.getRecords().getSitesList().stream()
+                .anyMatch(known -> known.getSite().equals(declaration.getSite())
+                        && !CoordinationStore.supersedes(declaration, known.getVersion()))) {
+            sendReply.run();
+        } else {
+            store.declareSite(declaration, () -> environment.loop().execute(sendReply));
+        }
+    }
+
+    /**
+     * Returns {@code stored} with the newest known record of each site. A quorum of a member with an old disk and one that
+     * was down has forgotten acknowledged declarations, so those are stored again.
+     */
+    private CoordinatorReply mergeSites(CoordinatorReply stored) {
+        records.mergeRecords(ClusterRecords.newBuilder()
+                .addAllSites(stored.getSiteRecordsMap().values())
+                .build());
+        CoordinatorReply.Builder merged = stored.toBuilder();
+        for (DeclareSite known : records.getRecords().getSitesList()) {
+            merged.putSiteRecords(known.getSite(), known);
+            if (CoordinationStore.supersedes(
+                    known,
+                    stored.getSiteRecordsOrDefault(known.getSite(), DeclareSite.getDefaultInstance())
+                            .getVersion())) {
+                store.declareSite(known, () -> {});
+            }
+        }
+        return merged.build();
     }
 
     /** Lets a site's record age also while no router reads it, such as after this coordinator's restart. */
     private void pollSites() {
         environment.loop().schedule(SITE_POLL_INTERVAL_MS, () -> {
-            localReads.readCluster(this::observeSites);
+            localReads.readCluster(stored -> observeSites(mergeSites(stored)));
             pollSites();
         });
     }

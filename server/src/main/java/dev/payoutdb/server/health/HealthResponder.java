@@ -36,7 +36,11 @@ public final class HealthResponder implements Network.Receiver {
     @Override
     public void receive(String peer, Envelope envelope) {
         HealthReport.Builder report = answerQuery(peer, envelope.getHealthQuery());
-        network.send(peer, Protos.createReply(envelope).setHealthReport(report).build());
+        // A process that no router reaches only leaves its report, with no request ID.
+        if (envelope.getRequestId() != 0) {
+            network.send(
+                    peer, Protos.createReply(envelope).setHealthReport(report).build());
+        }
     }
 
     private HealthReport.Builder answerQuery(String peer, HealthQuery query) {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.replication.LogFetcher;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -15,7 +16,8 @@ import java.util.function.BooleanSupplier;
 /** A node's time as the standby or a replica: it reports to the primary, and copies its log. */
 final class Follower implements NodeRole {
     private static final long REPORT_INTERVAL_MS = 200;
-    private static final long SUSPICION_DELAY_MS = 450;
+    /** How long after a heartbeat was due the primary is suspected. It covers a report interval and a round trip. */
+    private static final long SUSPICION_MARGIN_MS = 350;
 
     private final ShardContext context;
     private final Scope scope;
@@ -53,7 +55,11 @@ final class Follower implements NodeRole {
     }
 
     boolean suspectsPrimary() {
-        return context.getMonotonicMs() - lastHeartbeatAtMs > SUSPICION_DELAY_MS;
+        return context.getMonotonicMs() - lastHeartbeatAtMs
+                > SUSPICION_MARGIN_MS
+                        + Math.max(
+                                context.getSetting(Setting.HEARTBEAT_INTERVAL_MS),
+                                Setting.HEARTBEAT_INTERVAL_MS.getDefaultValue());
     }
 
     /** Follows {@code sender} unless a newer primary is known, and returns whether it is a new one. */

@@ -4,22 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ZooKeeperConfig;
 import dev.payoutdb.server.coordinator.Coordinator;
+import dev.payoutdb.server.coordinator.RecordFile;
+import dev.payoutdb.server.coordinator.zookeeper.DamagedDatabaseException;
 import dev.payoutdb.server.coordinator.zookeeper.EnsembleConfig;
 import dev.payoutdb.server.coordinator.zookeeper.ZooKeeperStore;
 import dev.payoutdb.server.health.ConditionCodes;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Coordinator} and its embedded ZooKeeper member. */
 final class CoordinatorService implements Service {
+    private final ProcessContext context;
     private final LoopRuntime runtime;
     private final ZooKeeperStore store;
 
     CoordinatorService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
-        store = ZooKeeperStore.start(createEnsembleConfig(context, directory));
+        this.context = context;
+        // ZooKeeper would call System.exit, whose shutdown hook then waits for the calling thread.
+        ServiceUtils.setSystemExitProcedure(exitCode -> context.fatalErrorHandler()
+                .accept(new IllegalStateException("ZooKeeper has failed with exitCode=" + exitCode
+                        + ". The preceding log lines have the cause.")));
+        store = startStore(context, directory);
         context.conditions().addSource(sink -> {
             if (!store.isConnected()) {
                 sink.add(
@@ -30,25 +45,65 @@ final class CoordinatorService implements Service {
                         "Check its log, and its links to the other coordinators.");
             }
         });
-        runtime.start(() -> new Coordinator(runtime.getEnvironment(), store).start());
+        RecordFile records = new RecordFile(directory.getZooKeeperPath().resolve("cluster-records"));
+        runtime.start(() ->
+                new Coordinator(runtime.getEnvironment(), store, records.readRecords(), records::writeRecords).start());
+    }
+
+    private static ZooKeeperStore startStore(ProcessContext context, DataDirectory directory) {
+        ZooKeeperConfig self = requireNonNull(context.config().zookeeper());
+        checkBindable("quorum_address", self.quorumAddress());
+        checkBindable("election_address", self.electionAddress());
+        checkBindable("client_address", self.clientAddress());
+        try {
+            return ZooKeeperStore.start(createEnsembleConfig(context, directory));
+        } catch (DamagedDatabaseException e) {
+            LoggerFactory.getLogger(CoordinatorService.class)
+                    .error("The data in {} is damaged", directory.getZooKeeperPath(), e);
+            directory.moveAside(directory.getZooKeeperPath());
+            return ZooKeeperStore.start(createEnsembleConfig(context, directory));
+        }
+    }
+
+    /** ZooKeeper binds in the background, and its quorum port only once it leads. */
+    private static void checkBindable(String field, Address address) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(address.host(), address.port()));
+        } catch (IOException e) {
+            throw new ConfigurationException(
+                    "Cannot listen on zookeeper.%s=%s: %s".formatted(field, address, e.getMessage()), e);
+        }
+    }
+
+    private static List<ZooKeeperConfig> listMembers(ProcessContext context) {
+        return context.topologySource().getFile().getProcesses(ProcessKind.COORDINATOR).stream()
+                .map(coordinator -> requireNonNull(coordinator.zookeeper()))
+                .sorted(Comparator.comparingInt(ZooKeeperConfig::id))
+                .toList();
+    }
+
+    private static List<EnsembleConfig.Member> listAddresses(List<ZooKeeperConfig> members) {
+        return members.stream()
+                .map(member -> new EnsembleConfig.Member(
+                        member.quorumAddress().host(),
+                        member.quorumAddress().port(),
+                        member.electionAddress().port()))
+                .toList();
+    }
+
+    @Override
+    public void reload() {
+        store.updateAddresses(listAddresses(listMembers(context)));
     }
 
     private static EnsembleConfig createEnsembleConfig(ProcessContext context, DataDirectory directory) {
         ZooKeeperConfig self = requireNonNull(context.config().zookeeper());
-        List<ZooKeeperConfig> members =
-                context.topologySource().getFile().getProcesses(ProcessKind.COORDINATOR).stream()
-                        .map(coordinator -> requireNonNull(coordinator.zookeeper()))
-                        .sorted(Comparator.comparingInt(ZooKeeperConfig::id))
-                        .toList();
+        List<ZooKeeperConfig> members = listMembers(context);
         return new EnsembleConfig(
                 members.indexOf(self),
                 directory.getZooKeeperPath(),
-                members.stream()
-                        .map(member -> new EnsembleConfig.Member(
-                                member.quorumAddress().host(),
-                                member.quorumAddress().port(),
-                                member.electionAddress().port()))
-                        .toList(),
+                listAddresses(members),
                 self.clientAddress().port(),
                 context.secrets().getZooKeeperKeyStore(),
                 context.secrets().getZooKeeperTrustStore());

@@ -67,9 +67,19 @@ final class LoopRuntime {
         loop.execute(this::scheduleDelayProbe);
         Address address = context.config().listenAddress();
         if (address != null) {
-            setHealthReceiver(new HealthResponder(network, loop, environment.conditions()));
+            HealthResponder responder = new HealthResponder(network, loop, environment.conditions());
+            UnreachableReporter reporter = new UnreachableReporter(environment);
+            setHealthReceiver((peer, envelope) -> {
+                reporter.recordQuery(peer);
+                responder.receive(peer, envelope);
+            });
+            run(reporter::start);
             network.listen(address);
         }
+    }
+
+    void setRecordReceiver(Network.Receiver receiver) {
+        run(() -> network.setRecordReceiver(receiver));
     }
 
     void setHealthReceiver(Network.Receiver receiver) {

@@ -79,6 +79,11 @@ final class RouterService implements Service {
                 new LoopRuntime(context, context.config().name() + "#" + runtimes.size(), loopContext.nettyEventLoop());
         Router router = runtime.call(() -> new Router(runtime.getEnvironment()));
         runtime.start(router::start);
+        if (runtimes.isEmpty()) {
+            RevocationSync revocations = new RevocationSync(runtime.getEnvironment(), api.getAuthenticator());
+            runtime.setRecordReceiver(revocations);
+            runtime.run(revocations::start);
+        }
         runtimes.add(runtime);
         routers.add(router);
         HealthMonitor health = healthMonitor.get();
@@ -121,8 +126,9 @@ final class RouterService implements Service {
     @Override
     public boolean isReady() {
         int shardCount = context.topologySource().getTopology().getShardCount();
-        return IntStream.range(0, shardCount)
-                .anyMatch(shard -> routers.getFirst().findPrimary(shard).isPresent());
+        return api.getAuthenticator().findFailure().isEmpty()
+                && IntStream.range(0, shardCount)
+                        .anyMatch(shard -> routers.getFirst().findPrimary(shard).isPresent());
     }
 
     @Override

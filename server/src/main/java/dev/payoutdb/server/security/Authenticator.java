@@ -9,9 +9,11 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.MessageDigest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,9 @@ public final class Authenticator {
 
     private final CredentialFile file;
     private volatile Map<HashCode, Credential> credentialsByHash;
+    private volatile List<String> fileRevocations = List.of();
+    private volatile Set<HashCode> clusterRevocations = Set.of();
+    private volatile boolean awaitsClusterRevocations;
     private FileVersion loadedVersion;
     private volatile @Nullable String failure;
 
@@ -72,7 +77,20 @@ public final class Authenticator {
 
     /** Returns why no token can be checked now. */
     public Optional<String> findFailure() {
-        return Optional.ofNullable(failure);
+        return awaitsClusterRevocations
+                ? Optional.of("It has not yet read the revoked tokens, which needs two running coordinators.")
+                : Optional.ofNullable(failure);
+    }
+
+    /** Returns the token hashes that the file lists as revoked. */
+    public List<String> getFileRevocations() {
+        return fileRevocations;
+    }
+
+    /** Refuses these tokens whatever the file says, and every token until the list {@code isCurrent}. */
+    public void setClusterRevocations(List<String> tokenHashes, boolean isCurrent) {
+        clusterRevocations = tokenHashes.stream().map(HashCode::fromString).collect(Collectors.toSet());
+        awaitsClusterRevocations = !isCurrent;
     }
 
     public int getCredentialCount() {
@@ -86,12 +104,15 @@ public final class Authenticator {
         }
         byte[] header = authorization.getBytes(StandardCharsets.ISO_8859_1);
         sha256.update(header, SCHEME.length(), header.length - SCHEME.length());
-        return credentialsByHash.get(HashCode.fromBytes(sha256.digest()));
+        HashCode hash = HashCode.fromBytes(sha256.digest());
+        return awaitsClusterRevocations || clusterRevocations.contains(hash) ? null : credentialsByHash.get(hash);
     }
 
-    private static Map<HashCode, Credential> readCredentials(CredentialFile file) throws IOException {
+    private Map<HashCode, Credential> readCredentials(CredentialFile file) throws IOException {
         Map<HashCode, Credential> credentials = new HashMap<>();
-        for (Credential credential : file.read()) {
+        CredentialFile.Content content = file.readContent();
+        fileRevocations = content.revokedTokenHashes();
+        for (Credential credential : content.credentials()) {
             credentials.put(HashCode.fromString(credential.tokenSha256()), credential);
         }
         return credentials;

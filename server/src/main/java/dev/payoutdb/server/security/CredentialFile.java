@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.storage.disk.DurableFiles;
 import java.io.IOException;
@@ -38,6 +39,8 @@ public final class CredentialFile {
     private static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
+    record Content(List<Credential> credentials, List<String> revokedTokenHashes) {}
+
     private final Path path;
 
     public CredentialFile(Path path) {
@@ -64,7 +67,8 @@ public final class CredentialFile {
                 Hashing.sha256().hashString(token, StandardCharsets.US_ASCII).toString(),
                 Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
         for (CredentialFile file : files) {
-            file.updateCredentials(credentials -> {
+            file.updateContent(content -> {
+                List<Credential> credentials = content.credentials();
                 checkArgument(
                         credentials.stream()
                                 .noneMatch(existing -> existing.name().equals(name)),
@@ -77,16 +81,24 @@ public final class CredentialFile {
         return token;
     }
 
+    /** Removes a credential, and lists its hash as revoked. A router that reads this file revokes it in the whole cluster. */
     public void revoke(String name) throws IOException {
-        updateCredentials(credentials -> checkArgument(
-                credentials.removeIf(credential -> credential.name().equals(name)),
-                "%s has no credential with name=%s",
-                path,
-                name));
+        updateContent(content -> {
+            List<Credential> matches = content.credentials().stream()
+                    .filter(credential -> credential.name().equals(name))
+                    .toList();
+            checkArgument(!matches.isEmpty(), "%s has no credential with name=%s", path, name);
+            content.credentials().removeAll(matches);
+            matches.forEach(credential -> content.revokedTokenHashes().add(credential.tokenSha256()));
+        });
     }
 
     /** Reads the credentials, and throws if the file is missing, malformed or accessible to other users. */
     public List<Credential> read() throws IOException {
+        return readContent().credentials();
+    }
+
+    Content readContent() throws IOException {
         SecretFiles.checkPermissions(path);
         try {
             JsonNode root = JSON.readTree(Files.readAllBytes(path));
@@ -99,29 +111,34 @@ public final class CredentialFile {
                         entry.required("token_sha256").asText(),
                         entry.required("created_at").asText()));
             }
-            return credentials;
+            List<String> revokedTokenHashes = new ArrayList<>();
+            root.path("revoked_token_sha256")
+                    .forEach(hash -> revokedTokenHashes.add(
+                            HashCode.fromString(hash.asText()).toString()));
+            return new Content(credentials, revokedTokenHashes);
         } catch (JacksonException | IllegalArgumentException e) {
             throw new IOException("%s is not a valid credential file: %s".formatted(path, e.getMessage()), e);
         }
     }
 
     /** Holds a file lock, so that a concurrent {@link #add} cannot undo a {@link #revoke}. */
-    private void updateCredentials(Consumer<List<Credential>> change) throws IOException {
+    private void updateContent(Consumer<Content> change) throws IOException {
         Path lockPath = path.resolveSibling(path.getFileName() + ".lock");
         try (FileChannel lockFile =
                 FileChannel.open(lockPath, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), OWNER_ONLY)) {
             lockFile.lock();
             DurableFiles.inheritOwner(lockPath, path);
-            List<Credential> credentials = Files.exists(path) ? read() : new ArrayList<>();
-            change.accept(credentials);
-            writeCredentials(credentials);
+            Content content = Files.exists(path) ? readContent() : new Content(new ArrayList<>(), new ArrayList<>());
+            change.accept(content);
+            writeContent(content);
         }
     }
 
-    private void writeCredentials(List<Credential> credentials) throws IOException {
+    private void writeContent(Content content) throws IOException {
         ObjectNode root = JSON.createObjectNode().put("version", FORMAT_VERSION);
         ArrayNode entries = root.putArray("credentials");
-        for (Credential credential : credentials) {
+        content.revokedTokenHashes().forEach(root.putArray("revoked_token_sha256")::add);
+        for (Credential credential : content.credentials()) {
             entries.addObject()
                     .put("name", credential.name())
                     .put("role", credential.role().getLabel())

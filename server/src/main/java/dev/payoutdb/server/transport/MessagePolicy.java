@@ -100,10 +100,15 @@ public final class MessagePolicy {
 
             case COORDINATOR_REQUEST -> new Rule(Lane.CONTROL, clusterReaders, List.of(Party.COORDINATOR));
             case COORDINATOR_REPLY -> new Rule(Lane.CONTROL, List.of(Party.COORDINATOR), clusterReaders);
-            case HEALTH_QUERY -> new Rule(Lane.CONTROL, List.of(Party.ROUTER), healthReporters);
+            case HEALTH_QUERY -> new Rule(Lane.CONTROL, List.of(Party.values()), healthReporters);
             case HEALTH_REPORT -> new Rule(Lane.CONTROL, healthReporters, List.of(Party.ROUTER));
             case CONFIGURATION_QUERY -> new Rule(Lane.CONTROL, shardNode, List.of(Party.WITNESS, Party.GATEWAY));
             case CONFIGURATION_REPORT -> new Rule(Lane.CONTROL, List.of(Party.WITNESS, Party.GATEWAY), shardNode);
+            case RECORD_EXCHANGE ->
+                new Rule(
+                        Lane.CONTROL,
+                        List.of(Party.COORDINATOR, Party.ROUTER),
+                        List.of(Party.COORDINATOR, Party.ROUTER));
             case MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
         };
     }

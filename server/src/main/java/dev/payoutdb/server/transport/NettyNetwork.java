@@ -60,6 +60,7 @@ public final class NettyNetwork implements Network {
 
     private @Nullable Receiver receiver;
     private @Nullable Receiver healthReceiver;
+    private @Nullable Receiver recordReceiver;
     private volatile @Nullable Channel listener;
     private long unsentBytes;
     private int warningCount;
@@ -97,6 +98,11 @@ public final class NettyNetwork implements Network {
     @Override
     public void setReceiver(Receiver receiver) {
         this.receiver = receiver;
+    }
+
+    /** Gives record exchanges to {@code recordReceiver}, in place of the state machine. */
+    public void setRecordReceiver(Receiver recordReceiver) {
+        this.recordReceiver = recordReceiver;
     }
 
     /** Gives health queries and reports to {@code healthReceiver}, so that no state machine has to handle them. */
@@ -257,7 +263,9 @@ public final class NettyNetwork implements Network {
         Topology topology = getTopology();
         // A connection can outlast the removal of its process from the topology.
         ProcessSpec sender = topology.findProcess(senderName).orElse(null);
-        Receiver target = envelope.hasHealthQuery() || envelope.hasHealthReport() ? healthReceiver : receiver;
+        Receiver target = envelope.hasHealthQuery() || envelope.hasHealthReport()
+                ? healthReceiver
+                : envelope.hasRecordExchange() && recordReceiver != null ? recordReceiver : receiver;
         if (sender == null
                 || !MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)) {
             metrics.recordDrop(DropReason.UNAUTHORIZED);

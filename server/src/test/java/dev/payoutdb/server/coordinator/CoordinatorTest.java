@@ -2,6 +2,7 @@ package dev.payoutdb.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.ClusterRecords;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
@@ -44,7 +45,9 @@ class CoordinatorTest implements Network, EventLoop, CoordinationStore {
         new Coordinator(
                         new Environment(
                                 "coordinator", this, this, new Random(1), () -> topology, new SimpleMeterRegistry()),
-                        this)
+                        this,
+                        ClusterRecords.getDefaultInstance(),
+                        _ -> {})
                 .start();
         // The poll of the sites is tested in the simulation.
         timers.clear();

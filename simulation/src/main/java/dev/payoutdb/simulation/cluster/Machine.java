@@ -2,11 +2,13 @@ package dev.payoutdb.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.ClusterRecords;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.coordinator.Coordinator;
 import dev.payoutdb.server.gateway.Gateway;
 import dev.payoutdb.server.node.Node;
@@ -45,6 +47,8 @@ public final class Machine {
     private SimulatedDisk disk;
     private SimulatedKeyValueStore store;
     private SimulatedEventLoop loop;
+    private ClusterRecords clusterRecords = ClusterRecords.getDefaultInstance();
+    private @Nullable Topology ownTopology;
     private int diskGeneration;
 
     private boolean stopping;
@@ -59,7 +63,10 @@ public final class Machine {
 
     /** A copy of everything that a machine has made durable. */
     public record DiskImage(
-            SimulatedDisk disk, SimulatedKeyValueStore store, SimulatedEnsemble.@Nullable State member) {}
+            SimulatedDisk disk,
+            SimulatedKeyValueStore store,
+            SimulatedEnsemble.@Nullable State member,
+            ClusterRecords clusterRecords) {}
 
     Machine(SimulatedCluster cluster, World world, ProcessSpec spec, long maxBlockingNanos) {
         this.cluster = cluster;
@@ -79,6 +86,11 @@ public final class Machine {
 
     public ProcessSpec getSpec() {
         return spec;
+    }
+
+    /** Gives this machine a topology file of its own, or the cluster's if {@code topology} is null. */
+    public void setTopology(@Nullable Topology topology) {
+        ownTopology = topology;
     }
 
     public String getName() {
@@ -184,7 +196,8 @@ public final class Machine {
         return new DiskImage(
                 disk.copyDurable(),
                 store.copyDurable(),
-                spec.kind() == ProcessKind.COORDINATOR ? cluster.getEnsemble().getState(spec.name()) : null);
+                spec.kind() == ProcessKind.COORDINATOR ? cluster.getEnsemble().getState(spec.name()) : null,
+                clusterRecords);
     }
 
     /** Kills the process, and gives it the old disk {@code image}. */
@@ -199,7 +212,8 @@ public final class Machine {
         replaceDisk(new DiskImage(
                 new SimulatedDisk(world.random(), storageFaults),
                 new SimulatedKeyValueStore(world.random(), storageFaults),
-                null));
+                null,
+                ClusterRecords.getDefaultInstance()));
     }
 
     /** Kills the process, and gives it the disk with which it would join a new cluster. */
@@ -238,6 +252,7 @@ public final class Machine {
         disk = image.disk().copyDurable();
         store = image.store().copyDurable();
         if (spec.kind() == ProcessKind.COORDINATOR) {
+            clusterRecords = image.clusterRecords();
             cluster.getEnsemble().setState(spec.name(), image.member());
         }
     }
@@ -262,7 +277,7 @@ public final class Machine {
                 loop,
                 cluster.getNetwork().connect(spec.name(), loop),
                 world.random().split(),
-                cluster::getTopology,
+                () -> ownTopology == null ? cluster.getTopology() : ownTopology,
                 metrics);
         switch (spec.kind()) {
             case NODE -> {
@@ -289,7 +304,12 @@ public final class Machine {
                 router.start();
             }
             case COORDINATOR ->
-                new Coordinator(environment, cluster.getEnsemble().connect(spec.name(), loop)).start();
+                new Coordinator(
+                                environment,
+                                cluster.getEnsemble().connect(spec.name(), loop),
+                                clusterRecords,
+                                records -> clusterRecords = records)
+                        .start();
         }
     }
 

@@ -67,6 +67,9 @@ final class EnsembleMember implements AutoCloseable {
             return new EnsembleMember(disk, startPeer(peerConfig), peerConfig);
         } catch (IOException | QuorumPeerConfig.ConfigException | CompletionException | IllegalStateException e) {
             disk.close();
+            if (e.getCause() instanceof DamagedDatabaseException damage) {
+                throw damage;
+            }
             throw new IllegalStateException(
                     "Cannot start ZooKeeper in dataDirectory=%s: %s".formatted(config.dataDirectory(), e.getMessage()),
                     e);

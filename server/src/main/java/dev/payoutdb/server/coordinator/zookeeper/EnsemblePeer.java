@@ -1,9 +1,16 @@
 package dev.payoutdb.server.coordinator.zookeeper;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import dev.payoutdb.storage.disk.Directories;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -15,6 +22,10 @@ import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 
 /** ZooKeeper's quorum peer, which here reports its start, makes its files durable and dials only the configured addresses. */
 final class EnsemblePeer extends QuorumPeer {
+    private static final Pattern DAMAGE_MESSAGE = Pattern.compile(
+            "CRC c|magic number|Unreasonable length|No valid snapshot|Not able to find valid snapshots|No snapshot found"
+                    + "|Failed to process transaction|Unsupported Txn|is older than the last zxid|is less than the current epoch|^Found .* in .*Epoch");
+
     private final CompletableFuture<EnsemblePeer> started;
 
     EnsemblePeer(CompletableFuture<EnsemblePeer> started) throws SaslException {
@@ -23,8 +34,47 @@ final class EnsemblePeer extends QuorumPeer {
 
     @Override
     public synchronized void start() {
-        super.start();
+        try {
+            super.start();
+        } catch (RuntimeException e) {
+            if (!isDamage(e)) {
+                throw e;
+            }
+            closeDatabase();
+            throw new DamagedDatabaseException(e);
+        }
         started.complete(this);
+    }
+
+    /** ZooKeeper reports invalid content only in its messages. Other failures, such as a full disk, must discard nothing. */
+    private static boolean isDamage(RuntimeException error) {
+        return Throwables.getCausalChain(error).stream()
+                .anyMatch(cause -> cause instanceof EOFException
+                        || DAMAGE_MESSAGE
+                                .matcher(String.valueOf(cause.getMessage()))
+                                .find());
+    }
+
+    private void closeDatabase() {
+        try {
+            getZkDb().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot close ZooKeeper's database", e);
+        }
+    }
+
+    /** Resolves the other members' hosts anew, for later connections. A host that does not resolve keeps its last address. */
+    void updateAddresses(List<EnsembleConfig.Member> members) {
+        for (int index = 0; index < members.size(); index++) {
+            EnsembleConfig.Member member = members.get(index);
+            QuorumServer server = requireNonNull(getView().get(EnsembleProperties.toServerId(index)));
+            InetSocketAddress quorumAddress = new InetSocketAddress(member.host(), member.quorumPort());
+            if (server.id != getMyId() && !quorumAddress.isUnresolved()) {
+                server.addr = new MultipleAddresses(quorumAddress);
+                server.electionAddr =
+                        new MultipleAddresses(new InetSocketAddress(quorumAddress.getAddress(), member.electionPort()));
+            }
+        }
     }
 
     @Override

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -100,10 +99,12 @@ final class LocalSessions {
         }
     }
 
-    /** Returns the content of each znode whose name passes {@code filter}, sorted by name. */
-    Map<String, ByteString> readValues(Predicate<String> filter) throws KeeperException, InterruptedException {
-        List<String> names =
-                reader.getChildren("/", false).stream().filter(filter).toList();
+    List<String> listNames() throws KeeperException, InterruptedException {
+        return reader.getChildren("/", false);
+    }
+
+    /** Returns the content of each of the znodes, sorted by name, from one reply. */
+    Map<String, ByteString> readValues(List<String> names) throws KeeperException, InterruptedException {
         List<OpResult> results = names.isEmpty()
                 ? List.of()
                 : reader.multi(

@@ -87,6 +87,11 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
         return findSessions() != null;
     }
 
+    /** Applies the other members' present addresses, in the order of {@link EnsembleConfig#members}. It blocks to resolve them. */
+    public void updateAddresses(List<EnsembleConfig.Member> members) {
+        member.getPeer().updateAddresses(members);
+    }
+
     public boolean isLeader() {
         return member.getPeer().leader != null && member.getPeer().isServing();
     }
@@ -138,8 +143,16 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
             if (throughQuorumWrite) {
                 current.writeBarrier();
             }
-            return decodeCluster(
-                    current.readValues(name -> name.startsWith(SHARD_PREFIX) || name.startsWith(SITE_PREFIX)));
+            List<String> names = current.listNames();
+            Map<String, ByteString> values = current.readValues(
+                    names.stream().filter(name -> name.startsWith(SHARD_PREFIX)).toList());
+            for (String name : names) {
+                // Each site's history fits into ZooKeeper's largest reply, but not all of them together.
+                if (name.startsWith(SITE_PREFIX)) {
+                    values.put(name, current.readValue(name).content());
+                }
+            }
+            return decodeCluster(values);
         });
     }
 

@@ -103,6 +103,10 @@ public final class ApiServer {
                         "Repair the file. No restart is needed."));
     }
 
+    public Authenticator getAuthenticator() {
+        return authenticator;
+    }
+
     /** Stops accepting connections, and closes each one when its request in flight is answered. */
     public Future<Void> shutdown() {
         vertx.cancelTimer(reloadTimerId);

@@ -1,0 +1,173 @@
+package dev.payoutdb.server.protocol;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.ClusterRecords;
+import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.RecordExchange;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One process's copy of the site declarations and token revocations. Copies only grow, and are compared with every
+ * coordinator's twice a second, so one copy that survives restores all others. See journal/cluster-records.md.
+ */
+public final class RecordReplica implements Network.Receiver {
+    private static final long EXCHANGE_INTERVAL_MS = 500;
+    private static final int MAX_SITE_HISTORY_LENGTH = 100;
+    private static final int MAX_COPY_CALLBACKS = 100;
+    /** A version repeats only after a rollback. */
+    private static final Comparator<DeclareSite> OLDEST_FIRST = Comparator.comparingLong(DeclareSite::getVersion)
+            .thenComparingLong(DeclareSite::getTimestampMs)
+            .thenComparing(DeclareSite::toByteString, ByteString.unsignedLexicographicalComparator());
+
+    private final Environment environment;
+    private final boolean isCoordinator;
+    private final Consumer<ClusterRecords> onChanged;
+    private final List<Runnable> copyCallbacks = new ArrayList<>();
+    private ClusterRecords records;
+    private long fullDigest;
+    private long tokenDigest;
+    private boolean current;
+    private boolean copied;
+
+    /** {@code onChanged} runs before any peer learns of the change. A coordinator makes its copy durable in it. */
+    public RecordReplica(
+            Environment environment, boolean isCoordinator, ClusterRecords stored, Consumer<ClusterRecords> onChanged) {
+        this.environment = environment;
+        this.isCoordinator = isCoordinator;
+        this.onChanged = onChanged;
+        records = stored;
+        updateDigests();
+    }
+
+    public void start() {
+        sendDigests();
+        environment.loop().schedule(EXCHANGE_INTERVAL_MS, this::start);
+    }
+
+    public ClusterRecords getRecords() {
+        return records;
+    }
+
+    /** Returns whether this copy has included those of two coordinators since this process started. */
+    public boolean isCurrent() {
+        return current;
+    }
+
+    public void mergeRecords(ClusterRecords other) {
+        if (other.getRevokedTokenHashesCount() == 0 && records.getSitesList().containsAll(other.getSitesList())) {
+            return;
+        }
+        Map<String, DeclareSite> sites = new TreeMap<>();
+        Stream.concat(records.getSitesList().stream(), other.getSitesList().stream())
+                .forEach(site -> sites.merge(site.getSite(), site, RecordReplica::mergeHistories));
+        Set<String> hashes = new TreeSet<>(records.getRevokedTokenHashesList());
+        hashes.addAll(other.getRevokedTokenHashesList());
+        ClusterRecords merged = ClusterRecords.newBuilder()
+                .addAllSites(sites.values())
+                .addAllRevokedTokenHashes(hashes)
+                .build();
+        if (!merged.equals(records)) {
+            onChanged.accept(merged);
+            records = merged;
+            copied = false;
+            updateDigests();
+            sendDigests();
+        }
+    }
+
+    /** Runs {@code callback} once another coordinator has stored all that this copy has now. Only the newest callbacks are kept. */
+    public void awaitSecondCopy(Runnable callback) {
+        if (copied || listPeers().isEmpty()) {
+            callback.run();
+            return;
+        }
+        if (copyCallbacks.size() >= MAX_COPY_CALLBACKS) {
+            copyCallbacks.removeFirst();
+        }
+        copyCallbacks.add(callback);
+        sendDigests();
+    }
+
+    @Override
+    public void receive(String peer, Envelope envelope) {
+        RecordExchange exchange = envelope.getRecordExchange();
+        mergeRecords(exchange.getRecords());
+        boolean includesSites = exchange.getIncludesSites();
+        boolean differs = exchange.getDigest() != (includesSites ? fullDigest : tokenDigest);
+        if (!exchange.getIsReply()) {
+            sendExchange(peer, true, includesSites, differs);
+            return;
+        }
+        current |= (isCoordinator || exchange.getCurrent()) && (!differs || exchange.hasRecords());
+        if (differs) {
+            sendExchange(peer, false, includesSites, true);
+            return;
+        }
+        copied = true;
+        List<Runnable> callbacks = List.copyOf(copyCallbacks);
+        copyCallbacks.clear();
+        callbacks.forEach(Runnable::run);
+    }
+
+    private List<String> listPeers() {
+        return environment.getTopology().getProcesses(ProcessKind.COORDINATOR).stream()
+                .map(ProcessSpec::name)
+                .filter(name -> !name.equals(environment.processName()))
+                .toList();
+    }
+
+    private void sendDigests() {
+        listPeers().forEach(peer -> sendExchange(peer, false, isCoordinator, false));
+    }
+
+    private void sendExchange(String peer, boolean isReply, boolean includesSites, boolean includesRecords) {
+        RecordExchange.Builder exchange = RecordExchange.newBuilder()
+                .setIsReply(isReply)
+                .setIncludesSites(includesSites)
+                .setDigest(includesSites ? fullDigest : tokenDigest)
+                .setCurrent(current);
+        if (includesRecords) {
+            exchange.setRecords(
+                    includesSites ? records : records.toBuilder().clearSites().build());
+        }
+        environment
+                .network()
+                .send(peer, Envelope.newBuilder().setRecordExchange(exchange).build());
+    }
+
+    private void updateDigests() {
+        fullDigest = computeDigest(records);
+        tokenDigest = computeDigest(records.toBuilder().clearSites().build());
+    }
+
+    private static long computeDigest(ClusterRecords content) {
+        return Hashing.farmHashFingerprint64().hashBytes(content.toByteArray()).asLong();
+    }
+
+    private static DeclareSite mergeHistories(DeclareSite first, DeclareSite second) {
+        List<DeclareSite> history = Stream.of(first, second)
+                .flatMap(latest -> Stream.concat(
+                        Stream.of(latest.toBuilder().clearEarlier().build()), latest.getEarlierList().stream()))
+                .distinct()
+                .sorted(OLDEST_FIRST.reversed())
+                .limit(MAX_SITE_HISTORY_LENGTH)
+                .toList();
+        return history.getFirst().toBuilder()
+                .addAllEarlier(history.subList(1, history.size()))
+                .build();
+    }
+}
