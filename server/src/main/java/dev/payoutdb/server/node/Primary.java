@@ -19,6 +19,7 @@ import dev.payoutdb.server.node.admin.ListingQueue;
 import dev.payoutdb.server.node.admin.OperatorActions;
 import dev.payoutdb.server.node.admin.PauseObserver;
 import dev.payoutdb.server.node.admin.PauseOrder;
+import dev.payoutdb.server.node.admin.PayRunHandler;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.commit.WitnessLink;
@@ -77,6 +78,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final AdminListings listings;
     private final ListingQueue listingQueue;
     private final PauseOrder pauseOrder;
+    private final PayRunHandler payRuns;
     private final OperatorActions actions;
     private boolean active;
     private boolean reconciled;
@@ -110,6 +112,7 @@ final class Primary implements NodeRole, WitnessRetention {
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
         pauseOrder = new PauseOrder(context, leadership.getEpoch());
+        payRuns = new PayRunHandler(context, scope, commitLog);
         actions = new OperatorActions(state, commitLog, pauseOrder);
     }
 
@@ -245,7 +248,12 @@ final class Primary implements NodeRole, WitnessRetention {
                 }
             }
             case ACT -> runIfTokenReached(request, reply, () -> actions.perform(request.getAct(), reply));
-            case LIST_PAYOUTS ->
+            case PAY_RUN ->
+                runIfTokenReached(
+                        request,
+                        reply,
+                        () -> listingQueue.add(scope.guard(() -> payRuns.handleRequest(request.getPayRun(), reply))));
+            case LIST_CHANGES, LIST_PAYOUTS ->
                 runIfTokenReached(
                         request,
                         reply,
@@ -345,6 +353,9 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setUncertainCount(header.getUncertainCount())
                 .setUnresolvedCount(header.getUnresolvedCount())
                 .setLateReceiptCount(header.getLateReceiptCount())
+                .setConflictCount(header.getConflictCount())
+                .addAllConflicts(state.listFirstConflicts())
+                .addAllOwedTotals(state.getOwedTotals())
                 .setOutboxPaused(header.getOutboxPaused())
                 .setPauseVersion(header.getLastPause().getPosition());
         findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);
