@@ -137,8 +137,9 @@ function* listFollowUpSteps(incident, showEntries) {
   for (const ledger of incident.ledgers.filter(({ complete }) => !complete)) {
     const text =
       `Acknowledged payouts after position ${formatCount(ledger.unknown_range.after_position)} that never ` +
-      'reached the bank may be missing. Resubmit every recent payroll with the same keys.';
-    yield { tone: 'danger', title: `Ledger ${ledger.id} is incomplete, because its failover was forced`, text };
+      'reached the bank may be missing. Resubmit every recent payroll with the same keys. ' +
+      (ledger.assumption ?? 'The failover was forced.');
+    yield { tone: 'danger', title: `Ledger ${ledger.id} is incomplete`, text };
   }
 }
 

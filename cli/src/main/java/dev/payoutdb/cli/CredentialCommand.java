@@ -73,7 +73,7 @@ final class CredentialCommand {
                             names = "--role",
                             required = true,
                             paramLabel = "ROLE",
-                            description = "client, auditor (read-only) or operator.")
+                            description = "client, auditor (read-only), operator or backup.")
                     Role role)
             throws IOException {
         spec.commandLine().getOut().println(CredentialFile.addToAll(target.findFiles(), name, role));

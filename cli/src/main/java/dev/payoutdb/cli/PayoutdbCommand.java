@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import dev.payoutdb.cli.audit.AuditCommand;
+import dev.payoutdb.cli.backup.BackupCommand;
+import dev.payoutdb.cli.backup.RestoreCommand;
 import dev.payoutdb.cli.bench.BenchCommand;
 import dev.payoutdb.cli.bench.ChaosCommand;
 import dev.payoutdb.cli.cluster.ClusterCommand;
@@ -17,6 +19,7 @@ import dev.payoutdb.cli.operator.LedgerCommand;
 import dev.payoutdb.cli.operator.OutboxCommand;
 import dev.payoutdb.cli.operator.PayoutCommand;
 import dev.payoutdb.cli.operator.PromotionCommand;
+import dev.payoutdb.cli.operator.ReceiptsCommand;
 import dev.payoutdb.cli.operator.SiteCommand;
 import dev.payoutdb.cli.operator.StatusCommand;
 import dev.payoutdb.cli.operator.UncertainCommand;
@@ -63,6 +66,9 @@ public final class PayoutdbCommand {
             SiteCommand.class,
             ActionsCommand.class,
             AuditCommand.class,
+            ReceiptsCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ProviderMain.class,
             InitCommand.class,
             RevokeCommand.class,

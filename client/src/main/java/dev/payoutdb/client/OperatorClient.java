@@ -11,9 +11,13 @@ import dev.payoutdb.client.model.PayRunCount;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Promotion;
+import dev.payoutdb.client.model.ReceiptStatus;
 import dev.payoutdb.client.model.Resolution;
 import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.client.model.Site;
+import dev.payoutdb.client.model.UnexplainedReceipt;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -274,6 +278,40 @@ public final class OperatorClient {
             @Nullable String witnessGroup) {
         return postPromotion(
                 shard, "failover", new PromotionRequest(expectedEpoch, reason, target, true, statement, witnessGroup));
+    }
+
+    /** Lists the bank's receipts that no batch explains, by shard and in the order found. */
+    public Listing<UnexplainedReceipt> listUnexplainedReceipts(boolean includeAccepted) {
+        return createListing(
+                "/v1/unexplained-receipts?include_accepted=" + includeAccepted, null, UnexplainedReceipt.class);
+    }
+
+    public ReceiptStatus getReceiptStatus(int shard) {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, "/v1/shards/" + shard + "/receipts", null),
+                new SessionTokens(),
+                ReceiptStatus.class);
+    }
+
+    /** Ends the alarm for the unexplained receipts up to {@code throughSequence}. Their keys stay unsendable. */
+    public ReceiptStatus acceptReceipts(int shard, long throughSequence, String reason) {
+        return postBody(
+                "/v1/shards/" + shard + "/receipts/accept",
+                Map.of("through_sequence", throughSequence, "reason", reason),
+                ReceiptStatus.class);
+    }
+
+    /** Replaces the key prefixes of the other systems at the bank, whose receipts raise no alarm and start no restore. */
+    public ReceiptStatus declareOtherSystems(int shard, List<String> keyPrefixes, String reason) {
+        return postBody(
+                "/v1/shards/" + shard + "/receipts/declare-other-systems",
+                Map.of("key_prefixes", keyPrefixes, "reason", reason),
+                ReceiptStatus.class);
+    }
+
+    /** Opens the stream that {@code payoutdb backup create} stores. It needs the {@code backup} role. */
+    public InputStream openBackup(int shard, Duration maxStaleness) {
+        return executor.openStream("/v1/shards/" + shard + "/backup?max_staleness_ms=" + maxStaleness.toMillis());
     }
 
     public List<Site> listSites() {

@@ -126,6 +126,9 @@ final class LedgerView {
                     "%s is INCOMPLETE: payouts after position %d may be missing. Run every payroll of that time again."
                             .formatted(ledger.id(), ledger.unknownRange().afterPosition()));
         }
+        if (ledger.assumption() != null) {
+            terminal.printLine(ledger.id() + ": " + ledger.assumption());
+        }
         ledger.signOffBlockers()
                 .forEach(blocker -> terminal.printLine("%s is blocked: %s".formatted(ledger.id(), blocker)));
         if (ledger.contradictionCount() > 0) {

@@ -34,7 +34,8 @@ public record GapLedger(
         long settledContradictionCount,
         @Nullable Comparison comparison,
         Sources sources,
-        @Nullable Forced forced) {
+        @Nullable Forced forced,
+        @Nullable String assumption) {
     public long countEntries() {
         return counts.recovered() + counts.reconstructed() + counts.unresolved();
     }

@@ -142,7 +142,7 @@ final class DataDirectory implements AutoCloseable {
         return stored;
     }
 
-    private static boolean isEmpty(Path path) throws IOException {
+    static boolean isEmpty(Path path) throws IOException {
         if (!Files.exists(path)) {
             return true;
         }

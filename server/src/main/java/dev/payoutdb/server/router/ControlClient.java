@@ -7,6 +7,8 @@ import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.SnapshotPage;
+import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -154,6 +156,21 @@ final class ControlClient {
         }.start(nodeName, timeoutMs);
     }
 
+    void readSnapshot(String nodeName, SnapshotRead read, long timeoutMs, Consumer<Result<SnapshotPage>> callback) {
+        new Call<SnapshotPage>(environment.getTopology().getProcess(nodeName).shard(), callback) {
+            @Override
+            void sendAttempt() {
+                send(nodeName, Envelope.newBuilder().setSnapshotRead(read));
+                scheduleAttempt(LISTING_RESEND_MS);
+            }
+
+            @Override
+            void receiveReply(Envelope reply) {
+                finish(new Result.Success<>(reply.getSnapshotPage()));
+            }
+        }.start(nodeName, timeoutMs);
+    }
+
     void readSites(long timeoutMs, Consumer<Result<CoordinatorReply>> callback) {
         sendToCoordinator(READ_SITES, timeoutMs, callback);
     }
@@ -199,6 +216,9 @@ final class ControlClient {
     }
 
     private static boolean isListing(AdminRequest request) {
-        return request.hasListLedgers() || request.hasListPayouts() || request.hasListActions();
+        return request.hasListLedgers()
+                || request.hasListUnexplainedReceipts()
+                || request.hasListPayouts()
+                || request.hasListActions();
     }
 }

@@ -10,6 +10,8 @@ import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.SnapshotPage;
+import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
@@ -59,7 +61,7 @@ public final class Router {
         if (node != null) {
             node.recordMessage();
         }
-        if (envelope.hasAdminReply() || envelope.hasCoordinatorReply()) {
+        if (envelope.hasAdminReply() || envelope.hasSnapshotPage() || envelope.hasCoordinatorReply()) {
             control.receiveReply(envelope);
         } else if (node != null) {
             switch (envelope.getMessageCase()) {
@@ -231,6 +233,12 @@ public final class Router {
     public void sendToNode(
             String nodeName, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
         control.sendToNode(nodeName, request, timeoutMs, callback);
+    }
+
+    /** Reads one page of a snapshot of the state of {@code nodeName}. */
+    public void readSnapshot(
+            String nodeName, SnapshotRead read, long timeoutMs, Consumer<Result<SnapshotPage>> callback) {
+        control.readSnapshot(nodeName, read, timeoutMs, callback);
     }
 
     /** Reads the sites' records through a quorum write. */

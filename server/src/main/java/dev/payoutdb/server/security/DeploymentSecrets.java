@@ -43,7 +43,7 @@ public final class DeploymentSecrets {
     private final CertificateAuthority httpsAuthority;
 
     /** The initial API credentials. */
-    public record Tokens(String clientToken, String auditorToken, String operatorToken) {
+    public record Tokens(String clientToken, String auditorToken, String operatorToken, String backupToken) {
         @Override
         public String toString() {
             return "Tokens[redacted]";
@@ -75,7 +75,8 @@ public final class DeploymentSecrets {
             Tokens tokens = new Tokens(
                     secrets.ensureToken(Role.CLIENT),
                     secrets.ensureToken(Role.AUDITOR),
-                    secrets.ensureToken(Role.OPERATOR));
+                    secrets.ensureToken(Role.OPERATOR),
+                    secrets.ensureToken(Role.BACKUP));
             for (ProcessConfig process : file.processes()) {
                 secrets.generateProcessSecrets(process, bankToken);
             }

@@ -8,8 +8,10 @@ public enum Role {
     CLIENT,
     /** Reads everything and changes nothing. */
     AUDITOR,
-    /** Does everything. */
-    OPERATOR;
+    /** Does everything, except for backups. */
+    OPERATOR,
+    /** An auditor that may also take backups, which hold unmasked account numbers. */
+    BACKUP;
 
     /** Returns the name in files, JSON and command lines. */
     public String getLabel() {
@@ -22,6 +24,6 @@ public enum Role {
                 return role;
             }
         }
-        throw new IllegalArgumentException("role must be client, auditor or operator, was " + label);
+        throw new IllegalArgumentException("role must be client, auditor, operator or backup, was " + label);
     }
 }

@@ -21,13 +21,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The files of a local cluster, and the lock that orders changes to them. */
-final class ClusterDirectory {
+public final class ClusterDirectory {
     /** A file lock belongs to the whole JVM, so threads need a lock of their own. */
     private static final Map<Path, ReentrantLock> THREAD_LOCKS = new ConcurrentHashMap<>();
 
     private final Path root;
 
-    ClusterDirectory(Path root) {
+    public ClusterDirectory(Path root) {
         try {
             this.root = Files.exists(root)
                     ? root.toRealPath()
@@ -50,7 +50,7 @@ final class ClusterDirectory {
         return root.resolve("data");
     }
 
-    Path getDataDirectory(String name) {
+    public Path getDataDirectory(String name) {
         return getDataRoot().resolve(name);
     }
 
@@ -70,7 +70,7 @@ final class ClusterDirectory {
         return getConfigFile("proxy.json");
     }
 
-    Path getTopologyFile() {
+    public Path getTopologyFile() {
         return getConfigFile("topology.json");
     }
 

@@ -64,6 +64,7 @@ final class ClusterInstaller {
                 secrets.clientToken(),
                 secrets.auditorToken(),
                 secrets.operatorToken(),
+                secrets.backupToken(),
                 topology.provider().url(),
                 spec.providerToken(),
                 spec.shardCount(),

@@ -10,16 +10,21 @@ import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.ChangeListing;
 import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.ReceiptLogStateOrBuilder;
+import dev.payoutdb.core.proto.ReceiptLogStatus;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredUnexplainedReceipt;
 import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.core.proto.UnexplainedReceiptListing;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.node.state.ChangeIndex;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import java.util.List;
 
 /** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
@@ -42,12 +47,29 @@ public final class AdminListings {
                 state.getLedgers().getAll().forEach(ledger -> reply.addLedgers(AdminResults.createView(ledger)));
             case LIST_PAYOUTS -> listPayouts(request.getListPayouts(), reply);
             case LIST_CHANGES -> listChanges(request.getListChanges(), reply);
+            case LIST_UNEXPLAINED_RECEIPTS -> listUnexplainedReceipts(request.getListUnexplainedReceipts(), reply);
             case LIST_ACTIONS -> listActions(request.getListActions(), reply);
             default ->
                 reply.setResult(
                         AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the operation."));
         }
         return reply;
+    }
+
+    private void listUnexplainedReceipts(UnexplainedReceiptListing listing, AdminReply.Builder reply) {
+        UnexplainedReceipts receipts = state.getUnexplainedReceipts();
+        ReceiptLogStateOrBuilder log = receipts.getState();
+        List<StoredUnexplainedReceipt> findings = receipts.scanFindings(
+                Math.max(listing.getAfterSequence(), listing.getIncludeAccepted() ? 0 : log.getAcceptedSequence()),
+                Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS));
+        reply.addAllUnexplainedReceipts(findings)
+                .setReceiptLog(ReceiptLogStatus.newBuilder()
+                        .setUnexplainedCount(receipts.countUnaccepted())
+                        .setLastSequence(log.getLastSequence())
+                        .setOtherSystems(log.getOtherSystems()));
+        if (!findings.isEmpty() && findings.getLast().getSequence() < log.getLastSequence()) {
+            reply.setNextPosition(findings.getLast().getSequence());
+        }
     }
 
     private void listActions(ActionListing listing, AdminReply.Builder reply) {

@@ -16,6 +16,7 @@ import dev.payoutdb.server.router.api.http.Route;
 import dev.payoutdb.server.router.api.http.Route.Access;
 import dev.payoutdb.server.router.api.http.StaticFiles;
 import dev.payoutdb.server.router.api.operator.AdminClient;
+import dev.payoutdb.server.router.api.operator.BackupEndpoint;
 import dev.payoutdb.server.router.api.operator.CancellationEndpoints;
 import dev.payoutdb.server.router.api.operator.ChangeFeedEndpoint;
 import dev.payoutdb.server.router.api.operator.ClusterEndpoints;
@@ -26,6 +27,7 @@ import dev.payoutdb.server.router.api.operator.LedgerEndpoints;
 import dev.payoutdb.server.router.api.operator.ListEndpoints;
 import dev.payoutdb.server.router.api.operator.ManifestEndpoints;
 import dev.payoutdb.server.router.api.operator.PayRunEndpoints;
+import dev.payoutdb.server.router.api.operator.ReceiptEndpoints;
 import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
 import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
 import dev.payoutdb.server.router.api.operator.ShardEndpoints;
@@ -78,6 +80,12 @@ final class Routes {
         table.addClusterRoutes(new ClusterEndpoints(environment, client));
         table.addGet("/v1/health", OPERATOR_READ, new HealthEndpoint(environment, health)::getHealth);
         table.addGet("/", PUBLIC, files::redirectToConsole);
+        table.addReceiptRoutes(new ReceiptEndpoints(client));
+        table.addGet(
+                "/v1/shards/{shard}/backup",
+                Access.BACKUP,
+                new BackupEndpoint(environment, client, router)::streamBackup,
+                STALENESS);
         files.getPaths().forEach(path -> table.addGet(path, PUBLIC, files::serve));
         return List.copyOf(table.routes);
     }
@@ -219,6 +227,21 @@ final class Routes {
         addPost("/v1/pay-runs/{pay_run_id}/manifest/key-lookups", CLIENT_READ, endpoints::lookUpKeys);
         addPost("/v1/pay-runs/{pay_run_id}/manifest/key-sets", CLIENT_WRITE, endpoints::addKeySet);
         addPost("/v1/pay-runs/{pay_run_id}/manifest/keys", CLIENT_WRITE, endpoints::addKeys);
+    }
+
+    private void addReceiptRoutes(ReceiptEndpoints endpoints) {
+        addGet(
+                "/v1/unexplained-receipts",
+                OPERATOR_READ,
+                endpoints::listReceipts,
+                SHARD,
+                "include_accepted",
+                PARTIAL,
+                CURSOR,
+                LIMIT);
+        addGet("/v1/shards/{shard}/receipts", OPERATOR_READ, endpoints::getStatus);
+        addPost("/v1/shards/{shard}/receipts/accept", OPERATOR_WRITE, endpoints::acceptReceipts);
+        addPost("/v1/shards/{shard}/receipts/declare-other-systems", OPERATOR_WRITE, endpoints::declareOtherSystems);
     }
 
     private void addClusterRoutes(ClusterEndpoints endpoints) {

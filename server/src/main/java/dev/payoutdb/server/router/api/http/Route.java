@@ -26,14 +26,16 @@ public final class Route {
         CLIENT_READ,
         CLIENT_WRITE,
         OPERATOR_READ,
-        OPERATOR_WRITE;
+        OPERATOR_WRITE,
+        BACKUP;
 
         boolean permits(Role role) {
             return switch (this) {
                 case PUBLIC, CLIENT_READ -> true;
-                case CLIENT_WRITE -> role != Role.AUDITOR;
+                case CLIENT_WRITE -> role == Role.CLIENT || role == Role.OPERATOR;
                 case OPERATOR_READ -> role != Role.CLIENT;
                 case OPERATOR_WRITE -> role == Role.OPERATOR;
+                case BACKUP -> role == Role.BACKUP;
             };
         }
 

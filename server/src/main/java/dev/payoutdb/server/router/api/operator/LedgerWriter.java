@@ -12,11 +12,13 @@ import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.RecoveryTimeline;
+import dev.payoutdb.core.proto.Restore;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 
 /** Writes gap ledgers. */
@@ -53,14 +55,45 @@ final class LedgerWriter {
         json.writeNumberField("replay_position", start.getReplayPosition());
         json.writeNumberField("end_position", ledger.getEndPosition());
         json.writeBooleanField("complete", EpochStarts.isComplete(ledger));
+        JsonValues.writeOptionalString(json, "assumption", describeAssumption(ledger));
         writeOptionalObject(
-                json, "unknown_range", forced, _ -> json.writeNumberField("after_position", ledger.getEndPosition()));
+                json,
+                "unknown_range",
+                !EpochStarts.isComplete(ledger),
+                _ -> json.writeNumberField("after_position", ledger.getEndPosition()));
         writeOptionalObject(json, "forced", forced, _ -> {
             writeAttribution(json, "fence_confirmed_by", ledger.getFenceConfirmedBy());
             json.writeBooleanField("receipts_read", ledger.getReceiptsRead());
             json.writeBooleanField("claims_rebuilt", ledger.getClaimsRebuilt());
             writeStrings(json, "withheld_accounts", ledger.getWithheldAccountIdsList());
         });
+    }
+
+    private static String describeAssumption(StoredLedger ledger) {
+        Restore restore = ledger.getStart().getRestore();
+        if (restore.hasBackup()) {
+            return "The shard was restored from backup %s, which began at %s."
+                    .formatted(
+                            restore.getBackup().getId(),
+                            Instant.ofEpochMilli(restore.getBackup().getCreatedAtMs()));
+        }
+        if (restore.hasDisprovedEpoch()) {
+            return "The shard started epoch %d from old disks. That epoch's ledger has the evidence."
+                    .formatted(restore.getDisprovedEpoch());
+        }
+        String assumption = switch (ledger.getStart().getAssumption()) {
+            case RESTARTED_WITNESSES ->
+                "At least two witnesses had restarted, and their disks were assumed to be current.";
+            case EMPTY_WITNESS ->
+                "One witness had lost its data and another had restarted. That one's disk was assumed to be current and complete.";
+            case NO_ASSUMPTION, NEW_HISTORY, UNRECOGNIZED -> "";
+        };
+        if (!ledger.getRestoreReason().isEmpty()) {
+            return assumption + " That was false: " + ledger.getRestoreReason();
+        }
+        return assumption.isEmpty() || !ledger.getReceiptsRead()
+                ? assumption
+                : assumption + " The bank's receipt log agrees.";
     }
 
     private static void writeTimes(JsonGenerator json, StoredLedger ledger) throws IOException {

@@ -1,0 +1,12 @@
+package dev.payoutdb.cli.backup;
+
+import java.util.List;
+
+/** The table of contents of a backup. It is written last, so a directory without one holds no backup. */
+record BackupManifest(
+        int formatVersion, String id, String clusterId, String release, long createdAtMs, List<ShardFile> shards) {
+    static final int FORMAT_VERSION = 1;
+
+    /** The file of one shard, and the last record that its state includes. */
+    record ShardFile(int shard, long epoch, long position, long payoutCount, long sizeBytes, String sha256) {}
+}

@@ -1,0 +1,30 @@
+package dev.payoutdb.server.process;
+
+import dev.payoutdb.core.proto.BackupId;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.node.state.StateBackup;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+
+/** Fills a node's data directory from a backup. */
+public final class Restorer {
+    private Restorer() {}
+
+    /** Returns whether {@code dataDirectory} is absent, or holds nothing that a restore would overwrite. */
+    public static boolean isEmpty(Path dataDirectory) throws IOException {
+        return DataDirectory.isEmpty(dataDirectory);
+    }
+
+    /** Writes the {@link StateBackup} in {@code rows} into the empty {@code dataDirectory} of the node {@code name}. */
+    public static void restoreNode(
+            TopologyFile topology, String name, Path dataDirectory, BackupId backup, InputStream rows)
+            throws IOException {
+        try (DataDirectory directory = DataDirectory.create(dataDirectory, topology, topology.getProcess(name));
+                KeyValueStore store = RocksKeyValueStore.open(directory.getStatePath())) {
+            StateBackup.restoreRows(rows, backup, store);
+        }
+    }
+}

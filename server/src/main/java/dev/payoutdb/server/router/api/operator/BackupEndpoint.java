@@ -1,0 +1,118 @@
+package dev.payoutdb.server.router.api.operator;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.SnapshotPage;
+import dev.payoutdb.core.proto.SnapshotRead;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.server.router.NodeReport;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Item;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
+import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Streams a snapshot of one shard's state from a follower. It holds one page at a time, and the client sets the pace. */
+public final class BackupEndpoint {
+    private static final long DEFAULT_MAX_STALENESS_MS = 60_000;
+    private static final long PAGE_TIMEOUT_MS = 10_000;
+
+    /** Small, because the loop that copies a page also forwards payouts. */
+    private static final int PAGE_BYTES = 256 << 10;
+
+    private final Environment environment;
+    private final AdminClient client;
+    private final Router router;
+
+    public BackupEndpoint(Environment environment, AdminClient client, Router router) {
+        this.environment = environment;
+        this.client = client;
+        this.router = router;
+    }
+
+    public void streamBackup(Exchange exchange) {
+        String follower = selectFollower(
+                client.getPathShard(exchange),
+                exchange.getQuery().getMaxStalenessMs().orElse(DEFAULT_MAX_STALENESS_MS));
+        exchange.reserve(3L * PAGE_BYTES);
+        exchange.setServedBy(follower);
+        requestPage(exchange, follower, environment.createRandomId(), ByteString.EMPTY);
+    }
+
+    /** Draws among the best followers, so that a retry can avoid a damaged one. */
+    private String selectFollower(int shard, long maxStalenessMs) {
+        TreeMap<Integer, List<NodeReport>> followersByRank = router.getNodeReports(shard).stream()
+                .filter(report -> isFreshFollower(report, maxStalenessMs))
+                .collect(Collectors.groupingBy(this::getRank, TreeMap::new, Collectors.toList()));
+        if (followersByRank.isEmpty()) {
+            throw new Problem(
+                    ProblemCode.SHARD_UNAVAILABLE,
+                    "No follower of shard %d is within max_staleness_ms=%d.".formatted(shard, maxStalenessMs));
+        }
+        List<NodeReport> best = followersByRank.firstEntry().getValue();
+        return best.get(environment.random().nextInt(best.size())).process().name();
+    }
+
+    private static boolean isFreshFollower(NodeReport report, long maxStalenessMs) {
+        NodeStatus status = report.status();
+        return report.reachable()
+                && status != null
+                && (status.getRole() == NodeStatus.Role.REPLICA || status.getRole() == NodeStatus.Role.STANDBY)
+                && status.hasStalenessMs()
+                && status.getStalenessMs() + report.statusAgeMs() <= maxStalenessMs;
+    }
+
+    /** Spares the link between the regions first, and then the standby. */
+    private int getRank(NodeReport report) {
+        String ownSite =
+                environment.getTopology().getProcess(environment.processName()).site();
+        NodeStatus status = report.status();
+        return (report.process().site().equals(ownSite) ? 0 : 2)
+                + (status != null && status.getRole() == NodeStatus.Role.STANDBY ? 1 : 0);
+    }
+
+    private void requestPage(Exchange exchange, String follower, long snapshotId, ByteString startKey) {
+        SnapshotRead read = SnapshotRead.newBuilder()
+                .setSnapshotId(snapshotId)
+                .setStartKey(startKey)
+                .setMaxBytes(PAGE_BYTES)
+                .build();
+        router.readSnapshot(
+                follower,
+                read,
+                PAGE_TIMEOUT_MS,
+                exchange.<Result<SnapshotPage>>createCallback(result ->
+                        writePage(exchange, follower, Item.from(result).getOrThrow())));
+    }
+
+    private void writePage(Exchange exchange, String follower, SnapshotPage page) throws IOException {
+        boolean isFirst = page.getStartKey().isEmpty();
+        if (page.getExpired() || (isFirst && page.getKeysCount() == 0)) {
+            throw new Problem(ProblemCode.SHARD_UNAVAILABLE, "node=%s has no readable snapshot.".formatted(follower));
+        }
+        if (page.getKeysCount() == 0) {
+            exchange.endStream(Buffer.buffer());
+            return;
+        }
+        if (isFirst) {
+            exchange.startStream("application/octet-stream");
+        }
+        ByteArrayOutputStream chunk = new ByteArrayOutputStream(page.getSerializedSize());
+        SnapshotPage.newBuilder()
+                .addAllKeys(page.getKeysList())
+                .addAllValues(page.getValuesList())
+                .build()
+                .writeDelimitedTo(chunk);
+        ByteString nextKey = page.getKeysList().getLast().concat(ByteString.copyFrom(new byte[] {0}));
+        exchange.writeChunk(
+                Buffer.buffer(chunk.toByteArray()),
+                () -> requestPage(exchange, follower, page.getSnapshotId(), nextKey));
+    }
+}
