@@ -3,7 +3,7 @@
 import { after } from 'node:test';
 import { chromium } from 'playwright-core';
 
-const { CHROMIUM, PAYOUTDB_URL } = process.env;
+const { CHROMIUM, PAYOUTDB_URL, TRUSTED_KEY_SHA256 } = process.env;
 
 const browser = await chromium.launch({
   executablePath: CHROMIUM,
@@ -13,11 +13,14 @@ const browser = await chromium.launch({
     '--disable-background-networking',
     '--disable-component-update',
     '--disable-sync',
+    ...(TRUSTED_KEY_SHA256 ? [`--ignore-certificate-errors-spki-list=${TRUSTED_KEY_SHA256}`] : []),
   ],
 });
 after(() => browser.close());
 
-export const page = await browser.newPage({ viewport: { width: 1360, height: 900 } });
+const context = await browser.newContext({ viewport: { width: 1360, height: 900 } });
+context.setDefaultTimeout(Number(process.env.BROWSER_TIMEOUT_MS ?? 30_000));
+export const page = await context.newPage();
 export const defects = [];
 page.on('pageerror', (error) => defects.push(error.stack));
 page.on('dialog', (dialog) => defects.push(`A script opened a dialog: ${dialog.message()}`));
@@ -35,7 +38,12 @@ export const getButton = (name, scope = page) => scope.getByRole('button', { nam
 export const saveScreenshot = (name, fullPage = true) =>
   page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
 
-export async function signIn(token) {
-  await page.getByLabel('Operator or auditor token').fill(token);
-  await getButton('Sign in').click();
+export async function signIn(token, tab = page) {
+  await tab.getByLabel('Operator or auditor token').fill(token);
+  await getButton('Sign in', tab).click();
+}
+
+export async function submitDialog(label, tab = page) {
+  await tab.getByRole('dialog').getByLabel('Reason').fill('Bank case 4711');
+  await getButton(label, tab.getByRole('dialog')).click();
 }

@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { readFile } from 'node:fs/promises';
 import { test } from 'node:test';
-import { defects, dialog, getButton, page, saveScreenshot, signIn } from './browser.js';
+import { defects, dialog, getButton, page, saveScreenshot, signIn, submitDialog } from './browser.js';
 
 const { PAYOUTDB_URL, CLIENT_TOKEN, AUDITOR_TOKEN, OPERATOR_TOKEN } = process.env;
 const MARKUP_KEY = '<img src=x onerror=alert(1)>';
@@ -89,10 +89,14 @@ test('exports every entry, with no cell that a spreadsheet would run', async () 
   const lines = text.trimEnd().split('\r\n');
   assert.equal(new Set(lines.filter((line) => !line.startsWith('#'))).size, 1 + 1726);
   assert.ok(lines.at(-2).startsWith('#count,"1726"'));
-  const digest = createHash('sha256').update(text.slice(0, text.lastIndexOf('#sha256'))).digest('hex');
+  const digest = createHash('sha256')
+    .update(text.slice(0, text.lastIndexOf('#sha256')))
+    .digest('hex');
   await dialog.getByText(digest).waitFor();
   await saveScreenshot('export', false);
-  assert.ok(lines.some((line) => line.startsWith(`"'${MARKUP_KEY}","'=HYPERLINK(""x"")",1.00,USD,reconstructed,paid,`)));
+  assert.ok(
+    lines.some((line) => line.startsWith(`"'${MARKUP_KEY}","'=HYPERLINK(""x"")",1.00,USD,reconstructed,paid,`)),
+  );
   await getButton('Close').click();
 });
 
@@ -107,6 +111,16 @@ test('resolves an uncertain payout', async () => {
   await page.getByText('Rows 1 to 5 of 5 payouts').waitFor();
   await waitForTile('Declined or cancelled', '1');
   await waitForTile('Uncertain', '5');
+});
+
+test('does not record an unsent payout as paid without a confirmation', async () => {
+  await getButton('Show them', page.locator('.notice', { hasText: 'Resubmit 180 unresolved payouts' })).click();
+  await getButton('Resolve').first().click();
+  await dialog.getByLabel('What the bank confirmed').selectOption('paid');
+  await dialog.getByLabel("The bank's confirmation").fill('Case 2292');
+  await submitDialog('Resolve');
+  await dialog.getByRole('alert').getByText('It was never sent').waitFor();
+  await getButton('Cancel', dialog).click();
 });
 
 test('offers no sign-off for a blocked ledger, and explains its blockers', async () => {

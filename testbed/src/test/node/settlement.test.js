@@ -2,17 +2,12 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { defects, dialog, getButton, page, saveScreenshot, signIn } from './browser.js';
+import { defects, dialog, getButton, page, saveScreenshot, signIn, submitDialog } from './browser.js';
 
 const { PAYOUTDB_URL, OPERATOR_TOKEN } = process.env;
 
 const keysField = dialog.getByLabel('Keys to withhold');
 const noKeysField = dialog.getByLabel('No key needs to be withheld');
-
-async function submitDialog(label) {
-  await dialog.getByLabel('Reason').fill('Bank case 4711');
-  await getButton(label, dialog).click();
-}
 
 async function expectRefusal(message) {
   await submitDialog('Settle');
@@ -65,6 +60,7 @@ test('signs off, and can still withhold a key', async () => {
   await submitDialog('Sign off');
   await page.locator('.heading').getByText('signed off').waitFor();
   await getButton('Release accounts').click();
+  await expectRefusal('Select an account to release');
   await keysField.fill('after-sign-off');
   await submitDialog('Settle');
   await dialog.waitFor({ state: 'detached' });

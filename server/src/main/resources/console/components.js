@@ -1,11 +1,13 @@
 // The elements that several pages share.
 
 import { html } from './dom.js';
-import { formatAmounts, formatCount, formatLabel } from './format.js';
+import { formatAmounts, formatCount, formatLabel, sumBy } from './format.js';
+import { createUrl } from './location.js';
 
 const TONES = {
   serving: 'good',
   paid: 'good',
+  fully_paid: 'good',
   recovered: 'good',
   running: 'good',
   signed_off: 'good',
@@ -16,6 +18,8 @@ const TONES = {
   awaiting_sign_off: 'warning',
   unresolved: 'warning',
   declined: 'warning',
+  returned: 'warning',
+  not_fully_paid: 'warning',
   warning: 'warning',
   outbox_paused: 'warning',
   uncertain: 'danger',
@@ -23,7 +27,7 @@ const TONES = {
   unreachable: 'danger',
   blocked: 'danger',
   incomplete: 'danger',
-  late_receipt: 'danger',
+  conflict: 'danger',
   declared_lost: 'danger',
   critical: 'danger',
 };
@@ -37,6 +41,9 @@ export const createLink = (href, label) => html('a.button', { href }, label);
 
 /** Isolates a user's text, so that its direction marks cannot reorder the text around it. */
 export const createUserText = (text) => html('bdi', text);
+
+export const createPayRunLink = (payRunId) =>
+  html('a', { href: createUrl('#/pay-runs', { search: payRunId }) }, createUserText(payRunId));
 
 export const createAmounts = (totals) => formatAmounts(totals).map((amount) => html('div.amount', amount));
 
@@ -53,6 +60,12 @@ export function createTile(label, value, tone, ...details) {
     html('div.value', typeof value === 'number' ? formatCount(value) : value),
     html('div.details', details),
   );
+}
+
+/** Shows the count and the amounts of `totals`. It has `tone` unless the count is 0. */
+export function createTotalTile(label, totals, tone, caption) {
+  const count = sumBy(totals, (total) => total.count);
+  return createTile(label, count, count > 0 ? tone : 'neutral', html('div', caption), createAmounts(totals));
 }
 
 /**

@@ -22,7 +22,15 @@ export function createTextField(name, label) {
 
 /** `options` are `[value, text]` pairs. */
 export function createSelectField(name, label, options) {
-  return html('label', label, html('select', { name, required: true }, options.map(([value, text]) => html('option', { value }, text))));
+  return html(
+    'label',
+    label,
+    html(
+      'select',
+      { name, required: true },
+      options.map(([value, text]) => html('option', { value }, text)),
+    ),
+  );
 }
 
 export function createCheckbox(name, value, ...label) {
@@ -35,7 +43,7 @@ export function createOperatorButton(label, onclick) {
 }
 
 /** Asks for `fields` and a reason, and passes the values and the `FormData` to `submit`. A failure stays in the dialog. */
-export function openActionDialog({ title, description, fields = [], submitLabel, submit }) {
+export function openActionDialog({ title, description, fields = [], needsReason = true, submitLabel, submit }) {
   const errorText = html('p.error', { role: 'alert' });
   const submitButton = html('button.primary', { type: 'submit' }, submitLabel);
   const cancelButton = createCloseButton('Cancel');
@@ -66,7 +74,7 @@ export function openActionDialog({ title, description, fields = [], submitLabel,
       { onsubmit: handleSubmit },
       description,
       fields,
-      createTextField('reason', 'Reason (recorded with your name)'),
+      needsReason && createTextField('reason', 'Reason (recorded with your name)'),
       errorText,
       html('footer', createCloseButton('Cancel'), submitButton),
     ),

@@ -22,6 +22,8 @@ const ACTIONS_BY_CODE = {
   reconciling: createOpenIncidentLink,
   unresolved_payouts: () => createIncidentLink(({ totals }) => countPayouts(totals, UNRESOLVED_FILTER) > 0),
   uncertain_payouts: () => createLink('#/uncertain', 'Review'),
+  unpaid_payouts: () => createLink('#/owed', 'Review'),
+  receipt_conflict: () => createLink('#/conflicts', 'Review'),
   outbox_paused: () => createResumeButton('Resume', store.shards),
   site_declared_lost: createSitesLink,
   witness_filling: createSitesLink,

@@ -8,8 +8,9 @@ import {
   createEmptyState,
   createFacts,
   createNotice,
+  createPayRunLink,
   createTable,
-  createTile,
+  createTotalTile,
   createUserText,
 } from './components.js';
 import { createCloseButton, openDialog } from './dialog.js';
@@ -30,6 +31,7 @@ import {
 } from './format.js';
 import { countPayouts, filterTotals, getLedgerState, STATES, STATUSES } from './incident-model.js';
 import { listSteps } from './incident-steps.js';
+import { PagedTable } from './paged-table.js';
 import { createPayoutTable, describeEmptySearch, searchPayouts } from './payout-table.js';
 import { store } from './store.js';
 
@@ -60,10 +62,6 @@ function createHeading(incident) {
 }
 
 function createTiles({ totals, complete }) {
-  const createTotalTile = (label, selected, tone, caption) => {
-    const count = countPayouts(selected);
-    return createTile(label, count, count > 0 ? tone : 'neutral', html('div', caption), createAmounts(selected));
-  };
   const selectState = (state) => filterTotals(totals, { state });
   const [unresolved, sendable] = [true, false].map((isUnresolved) =>
     selectState('pending').filter((total) => (total.status === 'unresolved') === isUnresolved),
@@ -186,6 +184,22 @@ function createLedgerCard({ ledgers }) {
   return createCard('Ledgers', null, createTable(headings, rows));
 }
 
+function createPayRunCard(getIncident) {
+  const table = new PagedTable({
+    headings: ['Pay run', '>Payouts in the gap'],
+    createCells: ({ pay_run_id, payout_count }) => [
+      html('td.wrapped', createPayRunLink(pay_run_id)),
+      html('td.number', formatCount(payout_count)),
+    ],
+    summarize: (runs) => formatNoun(runs.length, 'pay run'),
+  });
+  table.show({
+    createPages: () => iteratePages(`/v1/incidents/${getIncident().id}/pay-runs`, {}),
+    emptyText: 'No payout of the gap names a pay run.',
+  });
+  return createCard('Pay runs', null, table.element);
+}
+
 /** The totals say which ledgers match, so that no node scans a ledger for nothing. */
 async function* iterateEntries(incident, filter) {
   for (const ledger of incident.ledgers.filter(({ totals }) => countPayouts(totals, filter) > 0)) {
@@ -196,7 +210,8 @@ async function* iterateEntries(incident, filter) {
 /** Yields the results of a search that are entries of `incident` and match `filter`. */
 async function* searchEntries(incident, text, filter) {
   const isSelected = ({ gap, state }) =>
-    incident.ledgers.some(({ id }) => gap?.ledger_ids.includes(id)) && filterTotals([{ status: gap.status, state }], filter).length > 0;
+    incident.ledgers.some(({ id }) => gap?.ledger_ids.includes(id)) &&
+    filterTotals([{ status: gap.status, state }], filter).length > 0;
   for await (const page of searchPayouts(text)) yield { data: page.data.filter(isSelected) };
 }
 
@@ -207,7 +222,8 @@ function createEntriesCard(getIncident) {
     selection = values;
     const { search, ...filter } = values;
     table.show({
-      createPages: () => (search ? searchEntries(getIncident(), search, filter) : iterateEntries(getIncident(), filter)),
+      createPages: () =>
+        search ? searchEntries(getIncident(), search, filter) : iterateEntries(getIncident(), filter),
       emptyText: search ? describeEmptySearch(search, 'entry that matches the filters') : 'No entries match.',
       getSummary: () => !search && formatTotals(filterTotals(getIncident().totals, filter)),
     });
@@ -255,7 +271,10 @@ export function mountIncidentPage(container, id) {
     }
     if (!entries) {
       entries = createEntriesCard(() => incident);
-      container.append(entries.element);
+      container.append(
+        createPayRunCard(() => incident),
+        entries.element,
+      );
     }
     updateChildren(
       summary,

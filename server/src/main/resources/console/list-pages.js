@@ -1,10 +1,10 @@
-// The pages that are one list: incidents, uncertain payouts and search results.
+// The pages that are one list: incidents, uncertain and owed payouts, conflicts and search results.
 
 import { iteratePages } from './api.js';
 import { createAmounts, createBadge, createCard, createEmptyState, createTable } from './components.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
-import { createFilterForm, createSearchField } from './filter-form.js';
+import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
 import { capitalize, formatCount, formatDateTime, formatLabel, formatShards, formatTotals } from './format.js';
 import { countPayouts, filterTotals, getIncidentLink, UNRESOLVED_FILTER } from './incident-model.js';
 import { createPayoutTable, describeEmptySearch, searchPayouts } from './payout-table.js';
@@ -48,7 +48,12 @@ function showOwedPayouts(table, filter, emptyText) {
   });
 }
 
-const describeOwedExport = (filter, baseName) => ({ path: '/v1/payout-export', filter, expectedCount: countPayouts(getOwedTotals(filter.state)), baseName });
+const describeOwedExport = (filter, baseName) => ({
+  path: '/v1/payout-export',
+  filter,
+  expectedCount: countPayouts(getOwedTotals(filter.state)),
+  baseName,
+});
 
 export function mountUncertainPage(container) {
   const table = createPayoutTable();
@@ -57,6 +62,31 @@ export function mountUncertainPage(container) {
   const subtitle = "A late receipt settles them. Otherwise resolve each with the bank's confirmation.";
   const exportButtons = createExportButtons(() => describeOwedExport(filter, 'uncertain'));
   container.append(createCard('Uncertain payouts', subtitle, html('div.toolbar', exportButtons), table.element));
+}
+
+export function mountOwedPage(container) {
+  const table = createPayoutTable();
+  let filter;
+  const fields = [
+    createFilterSelect('state', 'Bank state', ['pending', 'uncertain', 'declined', 'cancelled']),
+    createExportButtons(() => describeOwedExport(filter, 'owed')),
+  ];
+  const form = createFilterForm(fields, ({ state }) => {
+    filter = { state, owed: true };
+    showOwedPayouts(table, filter, 'No such payout is owed.');
+  });
+  container.append(createCard('Owed payouts', 'A returned payout counts as declined.', form.element, table.element));
+}
+
+export function mountConflictPage(container) {
+  const table = createPayoutTable();
+  table.show({
+    createPages: () => iteratePages('/v1/payouts', { conflict: true, allow_partial: true }),
+    emptyText: 'No receipt contradicts a payout.',
+  });
+  container.append(
+    createCard('Payouts with a conflicting receipt', 'The worker may be paid twice or wrongly.', table.element),
+  );
 }
 
 export function mountSearchPage(container) {

@@ -6,18 +6,30 @@ import { mountClusterPage } from './cluster-page.js';
 import { html, updateChildren } from './dom.js';
 import { formatDuration, formatShards, sumBy } from './format.js';
 import { mountIncidentPage } from './incident-page.js';
-import { mountIncidentListPage, mountSearchPage, mountUncertainPage } from './list-pages.js';
+import {
+  mountConflictPage,
+  mountIncidentListPage,
+  mountOwedPage,
+  mountSearchPage,
+  mountUncertainPage,
+} from './list-pages.js';
 import { parseLocation } from './location.js';
 import { mountOverviewPage } from './overview-page.js';
+import { mountPayRunPage } from './pay-run-page.js';
 import { isOutOfDate, startPolling, store } from './store.js';
 
 /** `mount(container, argument)` builds a page. It may return a function that updates it after each poll. */
 const PAGES = [
-  { path: '', label: 'Overview', mount: mountOverviewPage, getAlertCount: () => store.health?.conditions.filter(({ severity }) => severity === 'critical').length },
+  {
+    path: '',
+    label: 'Overview',
+    mount: mountOverviewPage,
+    getAlertCount: () => store.health?.conditions.filter(({ severity }) => severity === 'critical').length,
+  },
   {
     path: 'incidents',
     label: 'Incidents',
-    mount: (container, id) => id ? mountIncidentPage(container, id) : mountIncidentListPage(container),
+    mount: (container, id) => (id ? mountIncidentPage(container, id) : mountIncidentListPage(container)),
     getAlertCount: () => store.incidents?.filter((incident) => incident.state !== 'signed_off').length,
   },
   {
@@ -26,6 +38,9 @@ const PAGES = [
     mount: mountUncertainPage,
     getAlertCount: () => sumBy(store.shards ?? [], (shard) => shard.uncertain_count),
   },
+  { path: 'owed', label: 'Owed', mount: mountOwedPage },
+  { path: 'conflicts', label: 'Conflicts', mount: mountConflictPage },
+  { path: 'pay-runs', label: 'Pay runs', mount: mountPayRunPage },
   { path: 'search', label: 'Search', mount: mountSearchPage },
   { path: 'cluster', label: 'Cluster', mount: mountClusterPage },
   { path: 'actions', label: 'Action log', mount: mountActionPage },
@@ -59,7 +74,10 @@ function createRouterBanner() {
   if (!isOutOfDate() && !isCutOff) return null;
   const otherRouters = processes
     .filter(({ kind, name }) => kind === 'router' && name !== router)
-    .map(({ name, site, url }) => [' ', html(url ? 'a' : 'span', { href: url && `${url}/console${location.hash}` }, `${name} (${site})`)]);
+    .map(({ name, site, url }) => [
+      ' ',
+      html(url ? 'a' : 'span', { href: url && `${url}/console${location.hash}` }, `${name} (${site})`),
+    ]);
   return html(
     'p',
     isOutOfDate()
@@ -97,6 +115,7 @@ function navigate() {
   const { path, argument } = parseLocation();
   currentPage = PAGES.find((page) => page.path === path) ?? PAGES[0];
   document.title = `${currentPage.label} · payoutdb`;
+  document.querySelector('dialog')?.close();
   const container = html('div.stack');
   main.replaceChildren(container);
   updatePage = currentPage.mount(container, argument);

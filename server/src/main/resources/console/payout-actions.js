@@ -1,10 +1,10 @@
 // What an operator can do with one payout.
 
 import { ApiError, postJson } from './api.js';
-import { createFacts } from './components.js';
+import { createFacts, createUserText } from './components.js';
 import { createCheckbox, createSelectField, createTextField, openActionDialog } from './dialog.js';
 import { html } from './dom.js';
-import { listIdentityFacts } from './payout-dialogs.js';
+import { describeConflicts, listIdentityFacts } from './payout-dialogs.js';
 
 /** Posts a bulk request with one item. Keys go in a body, because a browser removes "." and ".." from a path. */
 async function postSingleItem(path, body) {
@@ -12,14 +12,16 @@ async function postSingleItem(path, body) {
   if (result.error) throw new ApiError(result.error);
 }
 
+const createConfirmationField = () =>
+  createTextField('bank_confirmation', "The bank's confirmation, such as a case number");
+
 function openResolveDialog(payout, onChange) {
   const isUnsent = payout.state === 'pending';
   openActionDialog({
     title: 'Resolve payout',
     description: [
       createFacts(listIdentityFacts(payout)),
-      isUnsent &&
-        html('p.error', 'This payout was never sent to the bank. To pay it, run its payroll again instead.'),
+      isUnsent && html('p.error', 'This payout was never sent to the bank. To pay it, run its payroll again instead.'),
       html('p', 'This is final. A payout that is recorded as paid is never sent.'),
     ],
     fields: [
@@ -30,7 +32,7 @@ function openResolveDialog(payout, onChange) {
         ['cancelled', 'Never received, and will not be paid: cancel it'],
       ]),
       isUnsent && createCheckbox('paid_elsewhere', 'true', 'The worker was paid outside payoutdb'),
-      createTextField('bank_confirmation', "The bank's confirmation, such as a case number"),
+      createConfirmationField(),
     ],
     submitLabel: 'Resolve',
     async submit({ state, paid_elsewhere, bank_confirmation, reason }) {
@@ -45,11 +47,90 @@ function openResolveDialog(payout, onChange) {
   });
 }
 
+function openConflictDialog(payout, onChange) {
+  openActionDialog({
+    title: 'Settle conflict',
+    description: [
+      createFacts([
+        ...listIdentityFacts(payout),
+        ['Conflict', describeConflicts(payout)],
+        ['Replaced by', payout.replaced_by && createUserText(payout.replaced_by)],
+      ]),
+      html('p', 'This ends the alarm, and moves no money. Recall a wrong payment at the bank first.'),
+    ],
+    fields: [
+      createConfirmationField(),
+      payout.conflicting_receipts &&
+        createCheckbox(
+          'reversed',
+          'true',
+          'The bank confirms that these receipts moved no money. If that is false, a replacement pays twice.',
+        ),
+    ],
+    submitLabel: 'Settle',
+    async submit({ bank_confirmation, reversed, reason }) {
+      const body = {
+        expected_version: payout.version,
+        bank_confirmation,
+        receipts_reversed: Boolean(reversed),
+        reason,
+      };
+      await postJson(`/v1/payouts/${encodeURIComponent(payout.idempotency_key)}/settle-conflict`, body);
+      onChange();
+    },
+  });
+}
+
+/** Returns the `open` function of an action that needs only the payout's key. */
+function createKeyAction({ path, text, ...dialog }) {
+  return (payout, onChange) =>
+    openActionDialog({
+      ...dialog,
+      description: [createFacts(listIdentityFacts(payout)), html('p', text)],
+      submit: ({ reason }) =>
+        postSingleItem(path, { idempotency_keys: [payout.idempotency_key], reason }).then(onChange),
+    });
+}
+
+const needsReplacement = ({ owed, state }) => owed && ['declined', 'cancelled'].includes(state);
+
 const ACTIONS = [
+  { label: 'Settle conflict', open: openConflictDialog, isAllowed: ({ conflict }) => conflict },
   {
     label: 'Resolve',
     open: openResolveDialog,
     isAllowed: ({ state, gap }) => state === 'uncertain' || (state === 'pending' && gap?.status === 'unresolved'),
+  },
+  {
+    label: 'Stop',
+    open: createKeyAction({
+      title: 'Cancel payout',
+      text: 'This is final, and the key stays used. It fails if the payout is already on its way to the bank.',
+      submitLabel: 'Stop it',
+      path: '/v1/payout-cancellations',
+    }),
+    isAllowed: ({ state }) => state === 'pending',
+  },
+  {
+    label: 'Reissue',
+    open: createKeyAction({
+      title: 'Reissue payout',
+      text: 'This pays the same amount to the same bank account, once, under a linked key. For another bank account, submit a payout that names this key in "replaces".',
+      submitLabel: 'Pay again',
+      needsReason: false,
+      path: '/v1/payout-reissues',
+    }),
+    isAllowed: (payout) => needsReplacement(payout) && payout.destination,
+  },
+  {
+    label: 'Write off',
+    open: createKeyAction({
+      title: 'Write off payout',
+      text: 'It no longer counts as owed. Do this only if the worker was paid otherwise, or is owed nothing.',
+      submitLabel: 'Write off',
+      path: '/v1/payout-write-offs',
+    }),
+    isAllowed: needsReplacement,
   },
 ];
 

@@ -1,6 +1,6 @@
 // One payout's evidence.
 
-import { createBadge, createFacts, createUserText } from './components.js';
+import { createBadge, createFacts, createPayRunLink, createUserText } from './components.js';
 import { createCloseButton, openDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatCount, formatDateTime, formatMoney } from './format.js';
@@ -10,7 +10,8 @@ const STATE_EXPLANATIONS = {
   uncertain: 'It may have reached the bank. It is never sent again on a guess.',
   paid: 'The bank paid it.',
   declined: 'The bank declined it.',
-  cancelled: 'An operator closed it as not paid.',
+  returned: 'The bank paid it, and the money came back.',
+  cancelled: 'It was closed as not paid.',
 };
 const STATUS_EXPLANATIONS = {
   recovered: 'The original request was found, and matches the witnessed hash.',
@@ -18,8 +19,32 @@ const STATUS_EXPLANATIONS = {
   unresolved: 'The witnesses hold its key, account and amount, but no source has the request.',
 };
 
+const getBankState = (payout) => (payout.return ? 'returned' : payout.state);
+const createUserLines = (...texts) => texts.map((text) => html('div', createUserText(text)));
+const describeAttribution = (attribution) => attribution && createUserLines(attribution.actor, attribution.reason);
+
 export function createStateBadges(payout) {
-  return [createBadge(payout.state), payout.late_receipt && createBadge('late_receipt')];
+  return [
+    createBadge(getBankState(payout)),
+    payout.conflict && createBadge('conflict'),
+    payout.write_off && createBadge('written_off'),
+    createUserText(payout.return?.code ?? payout.decline_code ?? ''),
+  ];
+}
+
+export function describeConflicts({ late_receipt, conflicting_receipts = [] }) {
+  const lines = conflicting_receipts.map(({ receipt_id, explanation, amount_minor, currency, reversed }) =>
+    [
+      `${receipt_id}:`,
+      explanation,
+      currency && `It names ${formatCount(amount_minor)} minor units of ${currency}.`,
+      reversed && 'The bank reversed it.',
+    ]
+      .filter(Boolean)
+      .join(' '),
+  );
+  if (late_receipt) lines.push("The receipt contradicts the operator's resolution.");
+  return lines.length > 0 && createUserLines(...lines);
 }
 
 export function listIdentityFacts(payout) {
@@ -32,14 +57,16 @@ export function listIdentityFacts(payout) {
 
 export function openEvidenceDialog(payout) {
   const { commit, destination, gap, resolution } = payout;
-  const createUserLines = (...texts) => texts.map((text) => html('div', createUserText(text)));
   openDialog(
     'Evidence',
     createFacts([
       ...listIdentityFacts(payout),
-      ['Bank state', [createBadge(payout.state), STATE_EXPLANATIONS[payout.state]]],
+      ['Bank state', [createStateBadges(payout), html('div', STATE_EXPLANATIONS[getBankState(payout)])]],
       ['Receipt', createUserText(payout.receipt_id ?? 'none')],
-      ['Late receipt', payout.late_receipt && "A receipt contradicts the operator's resolution."],
+      ['Conflict', describeConflicts(payout)],
+      ['Conflict settled by', describeAttribution(payout.conflict_settlement)],
+      ['Pay run', payout.pay_run_id && createPayRunLink(payout.pay_run_id)],
+      ['Submitted by', payout.submitted_by],
       ['Gap status', gap ? [createBadge(gap.status), STATUS_EXPLANATIONS[gap.status]] : 'In no gap ledger'],
       ['Ledgers', gap?.ledger_ids.join(', ')],
       ['Found at', gap?.sources.join(', ') || null],
@@ -47,7 +74,10 @@ export function openEvidenceDialog(payout) {
       [
         'Destination',
         destination
-          ? createUserLines(destination.holder_name, `${destination.routing_number} ${destination.account_number}`)
+          ? createUserLines(
+              destination.holder_name,
+              `${destination.routing_number ?? ''} ${destination.account_number}`,
+            )
           : 'unknown',
       ],
       ['Reference', payout.reference && createUserText(payout.reference)],
@@ -58,6 +88,8 @@ export function openEvidenceDialog(payout) {
       ['Replaces', payout.replaces && createUserText(payout.replaces)],
       ['Replaced by', payout.replaced_by && createUserText(payout.replaced_by)],
       ['Resolved by', resolution && createUserLines(resolution.actor, resolution.reason, resolution.bank_confirmation)],
+      ['Cancelled by', describeAttribution(payout.cancellation)],
+      ['Written off by', describeAttribution(payout.write_off)],
       ['Created', formatDateTime(payout.created_at)],
       ['Updated', `${formatDateTime(payout.updated_at)}, version ${payout.version}`],
     ]),

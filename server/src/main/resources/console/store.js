@@ -69,16 +69,18 @@ export function startPolling(onChange) {
   // A router that hangs completes no poll.
   setInterval(() => isOutOfDate() && onChange(), POLL_INTERVAL_MS / 2);
   for (const load of [loadHealth, loadStatistics, loadLedgers]) {
-    const poll = async () => {
-      try {
-        await load();
-        store.errors.delete(load);
-      } catch (error) {
-        store.errors.set(load, error);
-      }
-      setTimeout(poll, POLL_INTERVAL_MS);
+    pollWhileShown(document.body, load, (_, error) => {
+      if (error) store.errors.set(load, error);
+      else store.errors.delete(load);
       onChange();
-    };
-    poll();
+    });
   }
+}
+
+/** Calls `onResult(value, error)` after each `load()`, until `element` leaves the page. */
+export async function pollWhileShown(element, load, onResult) {
+  const [result] = await Promise.allSettled([load()]);
+  if (!element.isConnected) return;
+  setTimeout(() => pollWhileShown(element, load, onResult), POLL_INTERVAL_MS);
+  onResult(result.value, result.reason);
 }

@@ -166,6 +166,39 @@ class ApiServerTest {
     }
 
     @Test
+    void evictsTheOldestConnectionWithoutACredentialForANewClient() throws IOException {
+        startServer(null);
+        int limit = ApiLimits.getMaxConnectionCount(HEAP_BYTES);
+        String request = createHead("GET", "/v1/credential", "Accept: */*");
+        assertThat(readHead(send(request))).startsWith("HTTP/1.1 200");
+        for (int index = 1; index < limit; index++) {
+            send("");
+        }
+        await().until(() -> getGauge("connections") == limit);
+
+        assertThat(readHead(send(request))).startsWith("HTTP/1.1 200");
+
+        assertThat(sockets.get(1).getInputStream().read()).isEqualTo(-1);
+        assertThat(getGauge("connections")).isEqualTo(limit);
+    }
+
+    @Test
+    void answers503InsteadOf401WhileTheCredentialFileIsUnreadable() throws IOException {
+        startServer(null);
+        String request = createHead("GET", "/v1/credential", "Accept: */*");
+        Path file = directory.resolve("credentials.json");
+        String content = Files.readString(file);
+
+        Files.writeString(file, "{");
+        await().until(() -> getGauge("credentials") == 0);
+        assertThat(readHead(send(request))).startsWith("HTTP/1.1 503");
+
+        Files.writeString(file, content);
+        await().until(() -> getGauge("credentials") == 1);
+        assertThat(readHead(send(request))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void answersPipelinedRequestsOnlyAsFastAsTheClientReads() throws IOException {
         startServer(null);
         int requestCount = 1_000;

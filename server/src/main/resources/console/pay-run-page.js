@@ -1,0 +1,128 @@
+// One pay run: whether everyone is paid, its payouts, and its cancellation.
+
+import { getJson, iteratePages, postJson } from './api.js';
+import {
+  createBadge,
+  createCard,
+  createEmptyState,
+  createNotice,
+  createTotalTile,
+  createUserText,
+} from './components.js';
+import { createOperatorButton, openActionDialog } from './dialog.js';
+import { html, updateChildren } from './dom.js';
+import { createExportButtons } from './export.js';
+import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
+import { formatCount, formatNoun, formatTotals } from './format.js';
+import { countPayouts, filterTotals, STATES } from './incident-model.js';
+import { createPayoutTable } from './payout-table.js';
+import { pollWhileShown } from './store.js';
+
+const getPath = (payRunId) => `/v1/pay-runs/${encodeURIComponent(payRunId)}`;
+
+function openCancelDialog({ pay_run_id, totals }) {
+  const describeState = (state) => formatTotals(filterTotals(totals, { state }));
+  openActionDialog({
+    title: 'Cancel pay run',
+    description: [
+      html('strong', createUserText(pay_run_id)),
+      html(
+        'p',
+        `This is final. It stops the unsent ones among ${describeState('pending')}, and every payout that is ` +
+          `submitted to this run later. It is too late for ${describeState('paid')}, which are paid.`,
+      ),
+    ],
+    submitLabel: 'Stop its payouts',
+    submit: ({ reason }) => postJson(`${getPath(pay_run_id)}/cancel`, { reason }),
+  });
+}
+
+function* listNotices({ cancellation, cancelled, missing_count, conflict_count, replaced_elsewhere_count }) {
+  if (cancellation) {
+    const title = cancelled ? 'The run is cancelled' : 'The cancellation has not reached every shard. Cancel again.';
+    yield {
+      tone: cancelled ? 'info' : 'danger',
+      title,
+      text: [`${cancellation.actor}: `, createUserText(cancellation.reason)],
+    };
+  }
+  if (missing_count > 0) {
+    const title = `The file has at least ${formatNoun(missing_count, 'row')} without a payout`;
+    yield { tone: 'warning', title, text: 'Unless payoutdb pay is still running, run the same file again.' };
+  }
+  if (conflict_count > 0) {
+    yield { tone: 'danger', title: `The bank's receipts contradict ${formatNoun(conflict_count, 'payout')}` };
+  }
+  if (replaced_elsewhere_count > 0) {
+    yield {
+      tone: 'info',
+      title: `Payouts with a replacement outside this run: ${formatCount(replaced_elsewhere_count)}`,
+    };
+  }
+}
+
+function createSummary(run) {
+  const selectOwed = (...states) => run.owed.filter((total) => states.includes(total.state));
+  return [
+    html(
+      'div.heading',
+      html('h1', 'Pay run ', createUserText(run.pay_run_id)),
+      createBadge(run.fully_paid ? 'fully_paid' : 'not_fully_paid'),
+      html('span.muted', `${formatNoun(run.payout_count, 'payout')}, ${formatCount(run.withdrawn_count)} withdrawn`),
+      !run.cancelled && createOperatorButton('Cancel pay run', () => openCancelDialog(run)),
+    ),
+    html(
+      'div.tiles',
+      createTotalTile('Paid', filterTotals(run.totals, { state: 'paid' }), 'good', 'The bank confirmed them'),
+      createTotalTile('Pending', selectOwed('pending'), 'info', 'With no receipt yet'),
+      createTotalTile('Uncertain', selectOwed('uncertain'), 'danger', 'May have reached the bank'),
+      createTotalTile('Failed', selectOwed('declined', 'cancelled'), 'warning', 'They need a replacement'),
+    ),
+    html('ul.notices', [...listNotices(run)].map(createNotice)),
+  ];
+}
+
+export function mountPayRunPage(container) {
+  const summary = html('div.stack');
+  const table = createPayoutTable();
+  let payRunId, filter, run;
+  const getSelectedTotals = () => (filter.owed ? run?.owed : run && filterTotals(run.totals, filter)) ?? [];
+  const exportButtons = createExportButtons(() => ({
+    path: '/v1/payout-export',
+    filter: { ...filter, pay_run_id: payRunId },
+    expectedCount: countPayouts(getSelectedTotals()),
+    baseName: 'pay-run',
+  }));
+  const payoutCard = createCard('Payouts', null, html('div.toolbar', exportButtons), table.element);
+  function showRun(values) {
+    payRunId = values.search.trim();
+    filter = values.show === 'owed' ? { owed: true } : { state: values.show };
+    run = null;
+    payoutCard.hidden = true;
+    const content = html(
+      'div.stack',
+      createEmptyState(payRunId ? 'Loading…' : 'Enter the ID that payoutdb pay got as --pay-run.'),
+    );
+    summary.replaceChildren(content);
+    if (!payRunId) return table.show({ createPages: () => [] });
+    pollWhileShown(
+      content,
+      () => getJson(getPath(payRunId)),
+      (result, error) => {
+        run = result;
+        payoutCard.hidden = !run;
+        updateChildren(content, run ? createSummary(run) : html('p.error', error.message));
+      },
+    );
+    table.show({
+      createPages: () => iteratePages(`${getPath(payRunId)}/payouts`, filter),
+      emptyText: 'No payout matches.',
+      getSummary: () => run && formatTotals(getSelectedTotals()),
+    });
+  }
+  const form = createFilterForm(
+    [createSearchField('Pay run', 'Pay run ID'), createFilterSelect('show', 'Payouts', ['owed', ...STATES])],
+    showRun,
+  );
+  container.append(createCard('Find a pay run', null, form.element), summary, payoutCard);
+}
