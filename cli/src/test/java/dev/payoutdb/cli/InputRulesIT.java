@@ -12,6 +12,7 @@ import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.session.SessionToken;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,7 @@ class InputRulesIT extends AbstractCommandTest {
         checkRefusalLeavesKeyUnused();
         checkFutureTokens();
         checkOtherSpellingOfPaidKey();
+        checkRewrittenAccountId();
     }
 
     private void checkRefusalLeavesKeyUnused() {
@@ -64,6 +66,31 @@ class InputRulesIT extends AbstractCommandTest {
                         .errorOutput())
                 .contains("row 2: its key 00052 would pay again what the key 52 has paid");
         assertThat(client.openSession().findPayout("00052")).isEmpty();
+    }
+
+    private void checkRewrittenAccountId() throws IOException {
+        String header = HEADER.replace("idempotency_key,", "");
+        Path path = Files.writeString(
+                directory.resolve("june.csv"),
+                header + "3-12,9.50,USD,011000015,123,Ann\nw7,8.00,USD,011000015,124,Bo\n");
+        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=june", "--wait")
+                        .output())
+                .contains("2 new", "2 paid");
+        String original = Files.readString(path);
+        Files.writeString(path, original.replace("3-12", "12-Mar"));
+        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=june").errorOutput())
+                .contains("row 2: ", "june:12-Mar")
+                .doesNotContain("row 3");
+        assertThat(client.openSession().findPayout("june:12-Mar")).isEmpty();
+        Files.writeString(path, original + "w8,7.00,USD,011000015,125,Cy\n");
+        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=june", "--add-rows")
+                        .output())
+                .contains("1 new, 2 replayed");
+
+        runCommand(0, "outbox", "pause", "--all", "--reason=test");
+        assertThat(runCommand(4, "pay", path.toString(), "--pay-run=july", "--wait", "--wait-timeout=0")
+                        .output())
+                .contains("3 pending");
     }
 
     private String writePayroll(String rows) throws IOException {

@@ -11,10 +11,11 @@ public final class ProviderClient implements AutoCloseable {
     private final RequestExecutor executor;
 
     /**
-     * One arrival at the provider.
+     * One arrival at the provider, or the return of its money.
      *
      * @param result {@code PAID} or {@code DECLINED}
      * @param invalidReason empty for a valid receipt. An invalid one has only its ID and its key, either of which may be empty.
+     * @param isReturn whether the money of an earlier receipt came back. The result is then {@code DECLINED}.
      */
     public record Receipt(
             String receiptId,
@@ -23,7 +24,8 @@ public final class ProviderClient implements AutoCloseable {
             long amountMinor,
             String currency,
             PayoutState result,
-            String invalidReason) {}
+            String invalidReason,
+            boolean isReturn) {}
 
     record Receipts(List<Receipt> receipts) {}
 

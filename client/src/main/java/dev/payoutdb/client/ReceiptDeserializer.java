@@ -11,7 +11,7 @@ import java.util.Currency;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Returns an invalid receipt with its reason. The log never changes, so an exception would hide all later receipts for good. */
+/** Returns an invalid receipt with its reason. The log never changes, so an exception would hide all later receipts permanently. */
 final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
     /** Twice the API's longest identifier, whose characters may be surrogate pairs. */
     private static final int MAX_TEXT_LENGTH = 510;
@@ -57,11 +57,11 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
             invalidReason = "amount_minor is not a positive 64-bit integer";
         } else if (!CURRENCY_CODES.contains(currency)) {
             invalidReason = "currency is not an ISO 4217 code with a minor unit";
-        } else if (!result.equals("paid") && !result.equals("declined")) {
+        } else if (!result.equals("paid") && !result.equals("declined") && !result.equals("returned")) {
             invalidReason = "result is neither paid nor declined";
         } else {
             PayoutState state = result.equals("paid") ? PayoutState.PAID : PayoutState.DECLINED;
-            return new Receipt(receiptId, key, accountId, amountMinor, currency, state, "");
+            return new Receipt(receiptId, key, accountId, amountMinor, currency, state, "", result.equals("returned"));
         }
         return createInvalidReceipt(receiptId, key, invalidReason);
     }
@@ -72,7 +72,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
     }
 
     private static Receipt createInvalidReceipt(String receiptId, String key, String reason) {
-        return new Receipt(receiptId, key, "", 0, "", PayoutState.UNCERTAIN, reason);
+        return new Receipt(receiptId, key, "", 0, "", PayoutState.UNCERTAIN, reason, false);
     }
 
     /** Returns an empty string for null, a structure, or a value that is too long. */

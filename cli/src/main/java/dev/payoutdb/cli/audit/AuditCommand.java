@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "audit",
         description =
-                "Balance every payout against the provider's whole log, for each currency. Exits with 4 if they differ.")
+                "Balance every payout against the provider's whole log, for each currency. Exits with 4 if they differ, or if a payout needs an operator.")
 public final class AuditCommand extends OperatorCommand {
     @Option(
             names = "--provider-url",
@@ -57,9 +57,9 @@ public final class AuditCommand extends OperatorCommand {
     @Option(
             names = "--settle-timeout",
             paramLabel = "S",
-            defaultValue = "10",
+            defaultValue = "20",
             description =
-                    "Seconds to wait for payouts in flight, and for receipts to become visible. Default: ${DEFAULT-VALUE}.")
+                    "Seconds to wait for payouts in flight, and for receipts and returns to become visible. Default: ${DEFAULT-VALUE}.")
     private int settleTimeoutSeconds;
 
     @Option(names = "--report", paramLabel = "F", description = "Write every finding to this CSV file.")
@@ -145,13 +145,20 @@ public final class AuditCommand extends OperatorCommand {
             return;
         }
         Table balances = new Table(
-                "CURRENCY", ">PAID IN DATABASE", ">PAID AT PROVIDER", ">DIFFERENCE", ">PENDING", ">UNCERTAIN");
+                "CURRENCY",
+                ">PAID IN DATABASE",
+                ">PAID AT PROVIDER",
+                ">RETURNED",
+                ">DIFFERENCE",
+                ">PENDING",
+                ">UNCERTAIN");
         for (AuditReport.Balance balance : report.currencies()) {
             String currency = balance.currency();
             balances.addRow(
                     currency,
                     Text.formatAmount(balance.databasePaidMinor(), currency),
                     Text.formatAmount(balance.providerPaidMinor(), currency),
+                    Text.formatAmount(balance.returnedMinor(), currency),
                     Text.formatAmount(balance.differenceMinor(), currency),
                     Text.formatAmount(balance.pendingMinor(), currency),
                     Text.formatAmount(balance.uncertainMinor(), currency));

@@ -18,6 +18,9 @@ import java.io.IOException;
  * @param receiptId empty if a payout has none
  * @param isOperatorResolved whether an operator has closed the payout
  * @param invalidReason empty, except for an invalid receipt
+ * @param isReturn whether the receipt is a return, or the payout has recorded one
+ * @param replacedBy the key of the payout's replacement, or empty
+ * @param needsOperator whether the payout is owed, and nothing will pay it without a human
  */
 record AuditRecord(
         boolean isReceipt,
@@ -28,7 +31,11 @@ record AuditRecord(
         PayoutState state,
         String receiptId,
         boolean isOperatorResolved,
-        String invalidReason) {
+        String invalidReason,
+        boolean isReturn,
+        String replacedBy,
+        boolean needsOperator,
+        boolean hasConflict) {
     private static final PayoutState[] STATES = PayoutState.values();
 
     static final SpillFile.Codec<AuditRecord> CODEC = new SpillFile.Codec<>() {
@@ -44,6 +51,10 @@ record AuditRecord(
             output.writeUTF(record.receiptId());
             output.writeBoolean(record.isOperatorResolved());
             output.writeUTF(record.invalidReason());
+            output.writeBoolean(record.isReturn());
+            output.writeUTF(record.replacedBy());
+            output.writeBoolean(record.needsOperator());
+            output.writeBoolean(record.hasConflict());
         }
 
         @Override
@@ -57,7 +68,11 @@ record AuditRecord(
                     STATES[input.readByte()],
                     input.readUTF(),
                     input.readBoolean(),
-                    input.readUTF());
+                    input.readUTF(),
+                    input.readBoolean(),
+                    input.readUTF(),
+                    input.readBoolean(),
+                    input.readBoolean());
         }
     };
 
@@ -71,7 +86,11 @@ record AuditRecord(
                 payout.state(),
                 requireNonNullElse(payout.receiptId(), ""),
                 payout.resolution() != null,
-                "");
+                "",
+                payout.bankReturn() != null,
+                requireNonNullElse(payout.replacedBy(), ""),
+                payout.owed() && (payout.state() != PayoutState.PENDING || payout.destination() == null),
+                payout.conflict());
     }
 
     static AuditRecord fromReceipt(ProviderClient.Receipt receipt) {
@@ -84,7 +103,15 @@ record AuditRecord(
                 receipt.result(),
                 receipt.receiptId(),
                 false,
-                receipt.invalidReason());
+                receipt.invalidReason(),
+                receipt.isReturn(),
+                "",
+                false,
+                false);
+    }
+
+    boolean isClosedUnpaid() {
+        return state == PayoutState.DECLINED || state == PayoutState.CANCELLED;
     }
 
     boolean isValid() {

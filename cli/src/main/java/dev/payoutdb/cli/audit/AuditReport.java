@@ -25,7 +25,7 @@ record AuditReport(
         List<Balance> currencies,
         Map<String, Long> findingCounts,
         List<Finding> findings) {
-    /** One currency. {@code differenceMinor} is what the provider paid, less what the database calls paid. */
+    /** One currency. {@code differenceMinor} is what the provider paid, less its returns and less what the database calls paid. */
     record Balance(
             String currency,
             long databasePaidCount,
@@ -36,7 +36,9 @@ record AuditReport(
             long pendingCount,
             BigInteger pendingMinor,
             long uncertainCount,
-            BigInteger uncertainMinor) {}
+            BigInteger uncertainMinor,
+            long returnedCount,
+            BigInteger returnedMinor) {}
 
     /** Sums the keys that have been compared. It is thread-safe. */
     static final class Builder {
@@ -46,6 +48,7 @@ record AuditReport(
 
         private final Consumer<Finding> findingListener;
         private final Map<Group, Sum> sums = new HashMap<>();
+        private final Map<String, Sum> returnsByCurrency = new HashMap<>();
         private final Map<Finding.Kind, Long> findingCounts = new EnumMap<>(Finding.Kind.class);
         private final List<Finding> findings = new ArrayList<>();
 
@@ -60,6 +63,9 @@ record AuditReport(
                     addRecord(addedSums, records.payout);
                 }
                 records.receipts.forEach(receipt -> addRecord(addedSums, receipt));
+                if (records.bankReturn != null) {
+                    addReturn(records.bankReturn);
+                }
                 records.listFindings().forEach(this::addFinding);
             }
             synchronized (this) {
@@ -71,6 +77,12 @@ record AuditReport(
         private static void addRecord(Map<Group, Sum> sums, AuditRecord record) {
             sums.computeIfAbsent(new Group(record.currency(), record.isReceipt(), record.state()), _ -> new Sum())
                     .add(record.amountMinor());
+        }
+
+        private synchronized void addReturn(AuditRecord bankReturn) {
+            returnsByCurrency
+                    .computeIfAbsent(bankReturn.currency(), _ -> new Sum())
+                    .add(bankReturn.amountMinor());
         }
 
         private synchronized void addFinding(Finding finding) {
@@ -117,17 +129,22 @@ record AuditReport(
             Sum provider = getSum(currency, true, PayoutState.PAID);
             Sum pending = getSum(currency, false, PayoutState.PENDING);
             Sum uncertain = getSum(currency, false, PayoutState.UNCERTAIN);
+            Sum returned = returnsByCurrency.getOrDefault(currency, new Sum());
             return new Balance(
                     currency,
                     database.getCount(),
                     database.getAmountMinor(),
                     provider.getCount(),
                     provider.getAmountMinor(),
-                    provider.getAmountMinor().subtract(database.getAmountMinor()),
+                    provider.getAmountMinor()
+                            .subtract(returned.getAmountMinor())
+                            .subtract(database.getAmountMinor()),
                     pending.getCount(),
                     pending.getAmountMinor(),
                     uncertain.getCount(),
-                    uncertain.getAmountMinor());
+                    uncertain.getAmountMinor(),
+                    returned.getCount(),
+                    returned.getAmountMinor());
         }
 
         private Sum getSum(String currency, boolean isReceipt, PayoutState state) {

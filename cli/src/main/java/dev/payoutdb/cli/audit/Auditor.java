@@ -3,6 +3,7 @@ package dev.payoutdb.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.SpillPartitions;
 import dev.payoutdb.cli.support.Tasks;
@@ -88,6 +89,7 @@ final class Auditor {
             records.forEach(record ->
                     keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
             settleKeys(keys, deadlineNanos);
+            followReplacements(keys.values());
             report.addKeys(keys.values());
             progress.advance(records.size());
             return partition;
@@ -105,6 +107,12 @@ final class Auditor {
                         .forEach(receipt ->
                                 requireNonNull(keys.get(receipt.key())).add(receipt));
             }
+            for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isReturnMissing)) {
+                sources.lookUpReceipts(batch).stream()
+                        .filter(AuditRecord::isReturn)
+                        .forEach(receipt ->
+                                requireNonNull(keys.get(receipt.key())).add(receipt));
+            }
             for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isPayoutBehind)) {
                 sources.lookUpPayouts(batch).forEach(payout -> requireNonNull(keys.get(payout.key())).payout = payout);
             }
@@ -119,9 +127,31 @@ final class Auditor {
         }
     }
 
+    /** Follows each paid payout's chain of replacements, to the first one that is or may be paid, or else to the last. */
+    private void followReplacements(Collection<KeyRecords> keys) {
+        Map<String, KeyRecords> originalsByNextKey = new HashMap<>();
+        keys.stream()
+                .filter(KeyRecords::isPaidAndReplaced)
+                .forEach(records ->
+                        originalsByNextKey.put(requireNonNull(records.payout).replacedBy(), records));
+        while (!originalsByNextKey.isEmpty()) {
+            List<String> batch =
+                    originalsByNextKey.keySet().stream().limit(LOOKUP_SIZE).toList();
+            Map<String, KeyRecords> originals =
+                    Maps.toMap(batch, key -> requireNonNull(originalsByNextKey.remove(key)));
+            for (AuditRecord replacement : sources.lookUpPayouts(batch)) {
+                KeyRecords original = requireNonNull(originals.get(replacement.key()));
+                original.replacement = replacement;
+                if (replacement.isClosedUnpaid() && !replacement.replacedBy().isEmpty()) {
+                    originalsByNextKey.put(replacement.replacedBy(), original);
+                }
+            }
+        }
+    }
+
     private static List<KeyRecords> selectUnsettled(Collection<KeyRecords> keys) {
         return keys.stream()
-                .filter(records -> records.isPayoutBehind() || records.isReceiptMissing())
+                .filter(records -> records.isPayoutBehind() || records.isReceiptMissing() || records.isReturnMissing())
                 .toList();
     }
 

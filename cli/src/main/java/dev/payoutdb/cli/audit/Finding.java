@@ -2,7 +2,7 @@ package dev.payoutdb.cli.audit;
 
 import java.util.Locale;
 
-/** A disagreement between the database and the provider's log. */
+/** A disagreement between the database and the provider's log, or a worker who is paid twice or not at all. */
 record Finding(Kind kind, String idempotencyKey, String detail) {
     enum Kind {
         /** The key arrived at the provider more than once. */
@@ -16,7 +16,11 @@ record Finding(Kind kind, String idempotencyKey, String detail) {
         /** The payout is still pending or uncertain, although it has a receipt. */
         UNRECORDED_RECEIPT,
         /** A record of the log cannot be read as a receipt. It is in no sum. */
-        INVALID_RECEIPT;
+        INVALID_RECEIPT,
+        /** The provider paid a payout whose replacement is paid too, or may still be. */
+        PAID_AND_REPLACED,
+        /** The payout is owed, and is uncertain, unresolved, declined or cancelled. */
+        UNPAID;
 
         @Override
         public String toString() {

@@ -1,12 +1,12 @@
 package dev.payoutdb.cli.audit;
 
+import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutScan;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.ProviderClient;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +39,8 @@ record HttpAuditSources(PayoutdbClient client, ProviderClient provider) implemen
 
     @Override
     public List<AuditRecord> lookUpPayouts(List<String> keys) {
-        return client.openSession().withMaxStaleness(Duration.ZERO).lookUpPayouts(keys).stream()
-                .filter(result ->
-                        result.error() == null || !result.error().code().equals("not_found"))
-                .map(result -> AuditRecord.fromPayout(result.getOrThrow()))
+        return PayoutLookup.findPayouts(client, keys).values().stream()
+                .map(AuditRecord::fromPayout)
                 .toList();
     }
 

@@ -15,6 +15,14 @@ final class KeyRecords {
     @Nullable
     AuditRecord payout;
 
+    /** The first return in the log. A return is no arrival. */
+    @Nullable
+    AuditRecord bankReturn;
+
+    /** While {@link #isPaidAndReplaced}: the furthest known payout of the chain of replacements. */
+    @Nullable
+    AuditRecord replacement;
+
     private boolean hasSeveralPayouts;
     private final List<AuditRecord> invalidReceipts = new ArrayList<>(0);
 
@@ -25,6 +33,8 @@ final class KeyRecords {
     void add(AuditRecord record) {
         if (!record.isValid()) {
             invalidReceipts.add(record);
+        } else if (record.isReceipt() && record.isReturn()) {
+            bankReturn = bankReturn == null ? record : bankReturn;
         } else if (record.isReceipt()) {
             receipts.add(record);
         } else {
@@ -36,7 +46,22 @@ final class KeyRecords {
     /** Returns whether a receipt exists that the payout, when it was read, did not reflect yet. */
     boolean isPayoutBehind() {
         return !receipts.isEmpty()
-                && (payout == null || payout.state() == PayoutState.PENDING || payout.state() == PayoutState.UNCERTAIN);
+                && (payout == null
+                        || payout.state() == PayoutState.PENDING
+                        || payout.state() == PayoutState.UNCERTAIN
+                        || (bankReturn != null && payout.state() == PayoutState.PAID));
+    }
+
+    /** Returns whether the payout has recorded a return that the log, when it was read, did not show. */
+    boolean isReturnMissing() {
+        return payout != null && payout.isReturn() && bankReturn == null;
+    }
+
+    boolean isPaidAndReplaced() {
+        return payout != null
+                && !payout.replacedBy().isEmpty()
+                && bankReturn == null
+                && receipts.stream().anyMatch(receipt -> receipt.state() == PayoutState.PAID);
     }
 
     /** Returns whether the payout claims a receipt that the log, when it was read, did not show. */
@@ -83,6 +108,35 @@ final class KeyRecords {
         } else if (!receipts.isEmpty()) {
             compareReceipts(payout, findings);
         }
+        if (payout != null && isPaidAndReplaced() && (replacement == null || !replacement.isClosedUnpaid())) {
+            findings.add(new Finding(
+                    Finding.Kind.PAID_AND_REPLACED,
+                    key,
+                    "%s, and its replacement %s is %s"
+                            .formatted(
+                                    describeReceipt(receipts.getFirst()),
+                                    replacement == null ? payout.replacedBy() : replacement.key(),
+                                    replacement == null ? "missing" : replacement.state())));
+        }
+        if (payout != null && payout.hasConflict() && findings.isEmpty()) {
+            findings.add(new Finding(
+                    Finding.Kind.DIFFERING_RECORD,
+                    key,
+                    describePayout(payout) + " has a conflicting receipt that no operator has reviewed"
+                            + (payout.replacedBy().isEmpty() ? "" : ", and is replaced by " + payout.replacedBy())));
+        }
+        if (payout != null && payout.needsOperator() && findings.isEmpty()) {
+            findings.add(new Finding(
+                    Finding.Kind.UNPAID,
+                    key,
+                    describePayout(payout)
+                            + switch (payout.state()) {
+                                case PENDING -> " is unresolved: its destination is unknown";
+                                case UNCERTAIN -> " has no receipt in the log";
+                                default ->
+                                    payout.isReturn() ? " was returned, and has no replacement" : " has no replacement";
+                            }));
+        }
         return findings;
     }
 
@@ -101,8 +155,9 @@ final class KeyRecords {
             findings.add(createDifference(Finding.Kind.UNRECORDED_RECEIPT, payout, ownReceipt));
             return;
         }
-        boolean resultsAgree = payout.state() == ownReceipt.state()
-                || (payout.state() == PayoutState.CANCELLED && ownReceipt.state() == PayoutState.DECLINED);
+        PayoutState bankResult = bankReturn == null ? ownReceipt.state() : PayoutState.DECLINED;
+        boolean resultsAgree =
+                bankResult == PayoutState.DECLINED ? payout.isClosedUnpaid() : payout.state() == bankResult;
         if (!resultsAgree
                 || !payout.accountId().equals(ownReceipt.accountId())
                 || (!payout.receiptId().isEmpty() && !payout.receiptId().equals(ownReceipt.receiptId()))) {

@@ -11,6 +11,7 @@ import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.PayRunKeys;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -58,9 +59,9 @@ final class EarlierPayments implements Closeable {
                 spellings.add(Strings.padStart(number, length, '0'));
             }
         }
-        String runPrefix = payRun == null ? "" : RowParser.deriveKey(payRun, "", "");
+        String runPrefix = payRun == null ? "" : PayRunKeys.deriveKey(payRun, "", "");
         if (payRun != null && !key.startsWith(runPrefix)) {
-            spellings.add(RowParser.deriveKey(payRun, request.accountId(), ""));
+            spellings.add(PayRunKeys.deriveKey(payRun, request.accountId(), ""));
         } else {
             // The locale decodes the ID, and --encoding the rest.
             listDecodings(runPrefix).forEach(prefix -> spellings.add(prefix + key.substring(runPrefix.length())));

@@ -1,20 +1,29 @@
 package dev.payoutdb.cli.pay;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.ClientOptions;
+import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.Problem;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +50,19 @@ public final class PayCommand extends ClientCommand {
 
     @Option(names = "--dry-run", description = "Validate, and show the first rows and the totals. It needs no cluster.")
     private boolean isDryRun;
+
+    @Option(names = "--add-rows", description = "Accept keys that the pay run does not have yet. Each of them is paid.")
+    private boolean addsRows;
+
+    @Option(names = "--wait", description = "Wait until every row is settled. Exits with 0 only if all are paid.")
+    private boolean waits;
+
+    @Option(
+            names = "--wait-timeout",
+            paramLabel = "S",
+            defaultValue = "120",
+            description = "End --wait when no row has settled for this many seconds. Default: ${DEFAULT-VALUE}.")
+    private int waitTimeoutSeconds;
 
     @Option(names = "--report", paramLabel = "F", description = "Write every invalid or failed row to this CSV file.")
     private @Nullable Path reportPath;
@@ -74,6 +96,15 @@ public final class PayCommand extends ClientCommand {
         checkUsage(
                 options.payRun == null || PayRunId.isDecodedReliably(options.payRun),
                 "--pay-run has characters that this locale cannot decode, so its keys would differ from those of other runs. Set LC_ALL=C.UTF-8, and give the ID in UTF-8.");
+        checkUsage(!addsRows || options.payRun != null, "--add-rows needs --pay-run");
+        checkUsage(waitTimeoutSeconds >= 0, "--wait-timeout must be at least 0");
+        if (options.payRun != null) {
+            try {
+                PayoutValidator.validatePayRunId(options.payRun);
+            } catch (InvalidPayoutException error) {
+                checkUsage(false, requireNonNull(error.getMessage()));
+            }
+        }
         checkUsage(options.splitColumn == null || options.payRun != null, "--split-column needs --pay-run");
         checkUsage(
                 reportPath == null
@@ -105,6 +136,9 @@ public final class PayCommand extends ClientCommand {
         }
         try (PayoutdbClient client = clientOptions == null ? null : new PayoutdbClient(clientOptions)) {
             payroll.getEarlierPayments().checkRows(client, problems);
+            if (client != null && options.payRun != null && problems.getCount() == 0) {
+                registerKeys(client.openSession().openPayRun(options.payRun), payroll, problems);
+            }
         }
         if (problems.getCount() > 0) {
             createReport(payroll, problems).print(Map.of(), List.of());
@@ -129,11 +163,17 @@ public final class PayCommand extends ClientCommand {
                 Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
             // The job reads nothing, so its batches share no session, and a forced failover cannot invalidate a token.
             stopCause = new PayrollSender(
-                            requests -> client.openSession().submitPayouts(requests),
+                            requests -> client.openSession()
+                                    .submitPayouts(requests.stream()
+                                            .map(request -> request.withPayRunId(options.payRun))
+                                            .toList()),
                             results,
                             getRetryTimeout(),
                             progress)
                     .sendPayroll(payroll, batchSize, concurrency);
+        }
+        if (waits && problems.getCount() == 0) {
+            return awaitSettlement(payroll, problems, results, clientOptions.setRetryTimeout(getRetryTimeout()));
         }
         createReport(payroll, problems).print(results.getTotals(), List.of());
         results.getRemarkCounts()
@@ -151,6 +191,44 @@ public final class PayCommand extends ClientCommand {
                         || results.getRemarkCounts().keySet().stream().anyMatch(remark -> remark.needsAttention)
                 ? ExitCodes.ATTENTION
                 : ExitCodes.OK;
+    }
+
+    /** Commits the file's keys to the run's manifest, or adds the rows that the run lacks to {@code problems}. */
+    private void registerKeys(PayRunClient payRun, Payroll payroll, RowProblems problems) {
+        ManifestResult result = payRun.registerKeys(
+                () -> payroll.streamRows()
+                        .map(row -> row.request().idempotencyKey())
+                        .iterator(),
+                addsRows);
+        if (result.accepted()) {
+            return;
+        }
+        Iterator<PayrollRow> rows = payroll.streamRows().iterator();
+        for (int index = 0; rows.hasNext(); index++) {
+            PayrollRow row = rows.next();
+            if (result.newKeyIndexes().get(index)) {
+                String key = row.request().idempotencyKey();
+                problems.add(new RowProblems.RowProblem(
+                        row.rowNumber(),
+                        key,
+                        "invalid",
+                        "the pay run's earlier files lack the key %s. If a spreadsheet has rewritten an ID, this would pay twice. If the row is new, pass --add-rows."
+                                .formatted(key)));
+            }
+        }
+        checkState(problems.getCount() > 0, "The manifest refused the file without naming a row");
+    }
+
+    private int awaitSettlement(Payroll payroll, RowProblems problems, RowResults results, ClientOptions clientOptions)
+            throws IOException, InterruptedException {
+        Map<String, Map<String, Sum>> totals = results.getTotals();
+        try (PayoutdbClient client = new PayoutdbClient(clientOptions);
+                Progress progress = getTerminal().startProgress("Waiting for the bank", payroll.getRowCount())) {
+            totals.putAll(new SettlementWaiter(client, problems, Duration.ofSeconds(waitTimeoutSeconds))
+                    .awaitSettlement(payroll, progress));
+        }
+        createReport(payroll, problems).print(totals, List.of());
+        return problems.getCount() > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
     }
 
     private PayReport createReport(Payroll payroll, RowProblems problems) {

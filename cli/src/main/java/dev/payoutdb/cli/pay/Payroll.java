@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Payroll implements Closeable {
     private static final int MIN_ROW_BYTES = 50;
+    private static final int STREAM_BATCH_SIZE = 1_000;
     /** The rows of this much text are parsed in parallel. */
     private static final int CHUNK_CHARACTERS = 1 << 20;
 
@@ -127,6 +130,24 @@ final class Payroll implements Closeable {
 
     List<PayrollRow> readRows(int maxCount) throws IOException {
         return rows.readNext(maxCount);
+    }
+
+    void rewindRows() {
+        rows.rewind();
+    }
+
+    /** Rewinds the rows, and reads them as the stream advances. */
+    Stream<PayrollRow> streamRows() {
+        rewindRows();
+        return Stream.generate(() -> {
+                    try {
+                        return readRows(STREAM_BATCH_SIZE);
+                    } catch (IOException error) {
+                        throw new UncheckedIOException(error);
+                    }
+                })
+                .takeWhile(batch -> !batch.isEmpty())
+                .flatMap(List::stream);
     }
 
     EarlierPayments getEarlierPayments() {

@@ -10,6 +10,7 @@ import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
+import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.text.CsvCells;
 import java.time.LocalDate;
@@ -97,7 +98,7 @@ final class RowParser {
         }
         String key = !derivesKeys
                 ? IdentifierCells.parseIdentifier(KEY_COLUMN, row.getCell(KEY_COLUMN))
-                : deriveKey(requireNonNull(options.payRun), accountId, row.getCell(splitColumn));
+                : PayRunKeys.deriveKey(requireNonNull(options.payRun), accountId, row.getCell(splitColumn));
         // Line breaks within a cell change with the system that saves the file, and must not make a second run
         // conflict.
         String reference = row.getCell("reference").replace("\r\n", "\n").replace('\r', '\n');
@@ -111,18 +112,6 @@ final class RowParser {
                 null,
                 Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))));
         return new ParsedRequest(request, findCreationRefusal(validateRequest(request)));
-    }
-
-    /** Returns {@code RUN:ACCOUNT} or {@code RUN:ACCOUNT:SPLIT}. Keys are permanent, so this format must never change. */
-    static String deriveKey(String payRun, String accountId, String split) {
-        return escapeKeyPart(payRun)
-                + ':'
-                + escapeKeyPart(accountId)
-                + (split.isEmpty() ? "" : ':' + escapeKeyPart(split));
-    }
-
-    private static String escapeKeyPart(String part) {
-        return part.replace("%", "%25").replace(":", "%3A");
     }
 
     static Currency parseCurrency(String cell) throws InvalidRowException {

@@ -32,10 +32,11 @@ final class RowResults {
 
     /** What is unusual about a committed row's payout. */
     enum Remark {
-        RECOVERED(false, "Rows that a failover had lost, and that will now be paid"),
+        RECOVERED(false, "Rows that are in a gap ledger, and that will now be paid"),
         REPLACED(false, "Rows that already have a replacement, and must not be paid under new keys"),
         UNCERTAIN(true, "Rows that are uncertain, and wait for a receipt or an operator"),
-        UNPAID(true, "Rows that are declined or cancelled, and have no replacement");
+        WITHDRAWN(true, "Rows that were cancelled on request or written off, and will not be paid"),
+        UNPAID(true, "Rows that are declined or cancelled, and are owed (see 'payoutdb reissue')");
 
         final boolean needsAttention;
         final String description;
@@ -76,7 +77,8 @@ final class RowResults {
 
     private static @Nullable Remark findRemark(Payout payout) {
         return switch (payout.state()) {
-            case DECLINED, CANCELLED -> payout.replacedBy() == null ? Remark.UNPAID : Remark.REPLACED;
+            case DECLINED, CANCELLED ->
+                payout.replacedBy() != null ? Remark.REPLACED : payout.owed() ? Remark.UNPAID : Remark.WITHDRAWN;
             case UNCERTAIN -> Remark.UNCERTAIN;
             case PENDING -> payout.gap() == null ? null : Remark.RECOVERED;
             case PAID -> null;

@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sequence of records in a temporary file, written first and then read once. Only its owner can open the file, and on Unix
+ * A sequence of records in a temporary file, written first and then read. Only its owner can open the file, and on Unix
  * it is unlinked at once, so a killed process leaves nothing behind. It is thread-safe.
  */
 public final class SpillFile<T> implements Closeable {
@@ -37,7 +37,11 @@ public final class SpillFile<T> implements Closeable {
     private final FileChannel channel;
     private final DataOutputStream output;
     private @Nullable DataInputStream input;
-    private long unreadCount;
+
+    /** Negative until the first read. */
+    private long unreadCount = -1;
+
+    private long recordCount;
 
     public SpillFile(Codec<T> codec) throws IOException {
         this.codec = codec;
@@ -50,10 +54,10 @@ public final class SpillFile<T> implements Closeable {
     }
 
     public synchronized void append(T value) {
-        Preconditions.checkState(input == null, "append() after readNext()");
+        Preconditions.checkState(unreadCount < 0, "append() after readNext()");
         try {
             codec.write(output, value);
-            unreadCount++;
+            recordCount++;
         } catch (IOException error) {
             throw new UncheckedIOException(
                     "Cannot write a temporary file in java.io.tmpdir=" + System.getProperty("java.io.tmpdir"), error);
@@ -64,6 +68,7 @@ public final class SpillFile<T> implements Closeable {
     public synchronized List<T> readNext(int maxCount) throws IOException {
         if (input == null) {
             output.flush();
+            unreadCount = recordCount;
             input = new DataInputStream(
                     new BufferedInputStream(Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
         }
@@ -72,6 +77,11 @@ public final class SpillFile<T> implements Closeable {
             values.add(codec.read(input));
         }
         return values;
+    }
+
+    /** Makes the next read start at the first record. */
+    public synchronized void rewind() {
+        input = null;
     }
 
     @Override

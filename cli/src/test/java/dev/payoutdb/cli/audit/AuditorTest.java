@@ -77,6 +77,84 @@ class AuditorTest {
                 .isEqualTo(BigInteger.valueOf(amountMinor).multiply(BigInteger.valueOf(3_000)));
     }
 
+    @Test
+    void reportsPayoutsThatNothingWillPay() throws Exception {
+        sources.payouts.addAll(List.of(
+                new AuditRecord(
+                        false,
+                        "uncertain",
+                        "w1",
+                        5,
+                        "USD",
+                        PayoutState.UNCERTAIN,
+                        "",
+                        false,
+                        "",
+                        false,
+                        "",
+                        true,
+                        false),
+                createPayout("queued", 5, PayoutState.PENDING)));
+        AuditReport report = runAudit(Duration.ZERO);
+        assertThat(report.balanced()).isFalse();
+        assertThat(report.findings())
+                .map(finding -> finding.kind() + " " + finding.idempotencyKey())
+                .containsExactly("unpaid uncertain");
+    }
+
+    @Test
+    void namesBothPaymentsOfReplacedPayout() throws Exception {
+        sources.payouts.addAll(List.of(
+                createReplacedPayout("late", PayoutState.PAID, "second"),
+                createReplacedPayout("second", PayoutState.CANCELLED, "third"),
+                createPayout("third", 5, PayoutState.PAID),
+                createReplacedPayout("in-time", PayoutState.PAID, "stopped"),
+                createPayout("stopped", 5, PayoutState.CANCELLED)));
+        Stream.of("late", "third", "in-time")
+                .forEach(key -> sources.receipts.add(createReceipt(key, 5, PayoutState.PAID)));
+        assertThat(runAudit(Duration.ZERO).findings())
+                .containsExactly(new Finding(
+                        Finding.Kind.PAID_AND_REPLACED,
+                        "late",
+                        "receipt receipt-late paid 0.05 USD to w1, and its replacement third is paid"));
+    }
+
+    @Test
+    void balancesReturnedAndReplacedPayout() throws Exception {
+        sources.payouts.addAll(
+                List.of(createPayout("first", 5, PayoutState.PAID), createPayout("second", 5, PayoutState.PAID)));
+        sources.receipts.addAll(List.of(
+                createReceipt("first", 5, PayoutState.PAID),
+                createReceipt("second", 5, PayoutState.PAID),
+                new AuditRecord(
+                        true,
+                        "first",
+                        "w1",
+                        5,
+                        "USD",
+                        PayoutState.DECLINED,
+                        "return",
+                        false,
+                        "",
+                        true,
+                        "",
+                        false,
+                        false)));
+        assertThat(runAudit(Duration.ZERO).findings())
+                .map(Finding::kind)
+                .containsExactly(Finding.Kind.UNRECORDED_RECEIPT);
+
+        sources.laterRecords.add(new AuditRecord(
+                false, "first", "w1", 5, "USD", PayoutState.DECLINED, "", false, "", true, "second", false, false));
+        AuditReport report = runAudit(Duration.ZERO);
+        assertThat(report.balanced()).isTrue();
+        assertThat(report.currencies().getFirst().returnedMinor()).isEqualTo(5);
+    }
+
+    private static AuditRecord createReplacedPayout(String key, PayoutState state, String replacedBy) {
+        return new AuditRecord(false, key, "w1", 5, "USD", state, "", false, "", false, replacedBy, false, false);
+    }
+
     private AuditReport runAudit(Duration settleTimeout) throws Exception {
         try (SpillPartitions<AuditRecord> partitions = new SpillPartitions<>(0, AuditRecord.CODEC);
                 Progress progress = new Terminal(new CommandLine(new AuditCommand())).startProgress("Auditing", 0)) {
@@ -87,11 +165,12 @@ class AuditorTest {
     }
 
     private static AuditRecord createPayout(String key, long amountMinor, PayoutState state) {
-        return new AuditRecord(false, key, "w1", amountMinor, "USD", state, "", false, "");
+        return new AuditRecord(false, key, "w1", amountMinor, "USD", state, "", false, "", false, "", false, false);
     }
 
     private static AuditRecord createReceipt(String key, long amountMinor, PayoutState result) {
-        return new AuditRecord(true, key, "w1", amountMinor, "USD", result, "receipt-" + key, false, "");
+        return new AuditRecord(
+                true, key, "w1", amountMinor, "USD", result, "receipt-" + key, false, "", false, "", false, false);
     }
 
     private static final class FakeSources implements AuditSources {

@@ -112,6 +112,8 @@ class InvalidReceiptTest {
                 .formatted(path.equals("/v1/receipts/lookup") ? "receipts" : "data", items)
                 .getBytes(StandardCharsets.UTF_8);
         try (exchange) {
+            exchange.getResponseHeaders()
+                    .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
         }

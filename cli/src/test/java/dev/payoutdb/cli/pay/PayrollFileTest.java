@@ -10,6 +10,7 @@ import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.PayRunKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,9 +136,9 @@ class PayrollFileTest {
                         .output())
                 .contains("10.00");
         runDryRun(text, "--pay-run", "jan", "--split-column", "amount").expectExit(5);
-        assertThat(RowParser.deriveKey("a", "b", "c"))
+        assertThat(PayRunKeys.deriveKey("a", "b", "c"))
                 .isEqualTo("a:b:c")
-                .isNotIn(RowParser.deriveKey("a:b", "c", ""), RowParser.deriveKey("a", "b:c", ""));
+                .isNotIn(PayRunKeys.deriveKey("a:b", "c", ""), PayRunKeys.deriveKey("a", "b:c", ""));
     }
 
     @Test

@@ -1,0 +1,125 @@
+package dev.payoutdb.cli.pay;
+
+import dev.payoutdb.cli.support.PayoutLookup;
+import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.Sum;
+import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until each row's payout, or its last replacement, has a final state. It reads the rows by key, because a pay run's sums
+ * omit a row that was first submitted outside the run.
+ */
+final class SettlementWaiter {
+    private static final int BATCH_SIZE = 2_000;
+    private static final int CONCURRENCY = 4;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** {@code key} is the row's own, or that of a replacement. */
+    private record OpenRow(PayrollRow row, String key) {}
+
+    private final PayoutdbClient client;
+    private final RowProblems problems;
+    private final Duration timeout;
+    private final Map<String, Map<String, Sum>> sumsByResult = new TreeMap<>();
+    private volatile long lastProgressAtNanos = System.nanoTime();
+    private volatile boolean isTimedOut;
+
+    /** The wait ends early when no row has settled for {@code timeout}. */
+    SettlementWaiter(PayoutdbClient client, RowProblems problems, Duration timeout) {
+        this.client = client;
+        this.problems = problems;
+        this.timeout = timeout;
+    }
+
+    /** Adds each row that is not paid to the problems, and returns the sums by result and currency. */
+    Map<String, Map<String, Sum>> awaitSettlement(Payroll payroll, Progress progress)
+            throws IOException, InterruptedException {
+        payroll.rewindRows();
+        Tasks.runAll(IntStream.range(0, CONCURRENCY).boxed().toList(), CONCURRENCY, workerIndex -> {
+            for (List<PayrollRow> batch = payroll.readRows(BATCH_SIZE);
+                    !batch.isEmpty();
+                    batch = payroll.readRows(BATCH_SIZE)) {
+                List<OpenRow> openRows = pollRows(batch.stream()
+                        .map(row -> new OpenRow(row, row.request().idempotencyKey()))
+                        .toList());
+                while (!openRows.isEmpty()) {
+                    Thread.sleep(POLL_INTERVAL);
+                    if (System.nanoTime() - lastProgressAtNanos >= timeout.toNanos()) {
+                        isTimedOut = true;
+                    }
+                    openRows = pollRows(openRows);
+                }
+                progress.advance(batch.size());
+            }
+            return workerIndex;
+        });
+        return sumsByResult;
+    }
+
+    /** Returns the rows that are still open. */
+    private List<OpenRow> pollRows(List<OpenRow> rows) {
+        Map<String, Payout> payouts =
+                PayoutLookup.findPayouts(client, rows.stream().map(OpenRow::key).toList());
+        List<OpenRow> openRows = new ArrayList<>();
+        for (OpenRow open : rows) {
+            Payout payout = payouts.get(open.key());
+            if (payout != null
+                    && payout.state() != PayoutState.PAID
+                    && !payout.conflict()
+                    && payout.replacedBy() != null) {
+                openRows.add(new OpenRow(open.row(), payout.replacedBy()));
+            } else if (payout != null
+                    && !isTimedOut
+                    && (payout.state() == PayoutState.PENDING || payout.state() == PayoutState.UNCERTAIN)) {
+                openRows.add(open);
+            } else {
+                recordResult(open, payout);
+            }
+        }
+        return openRows;
+    }
+
+    private synchronized void recordResult(OpenRow open, @Nullable Payout payout) {
+        lastProgressAtNanos = System.nanoTime();
+        String result = payout == null ? "lost" : payout.state().toString();
+        sumsByResult
+                .computeIfAbsent(result, _ -> new TreeMap<>())
+                .computeIfAbsent(open.row().request().currency(), _ -> new Sum())
+                .add(open.row().request().amountMinor());
+        if (payout == null || payout.state() != PayoutState.PAID || payout.conflict()) {
+            problems.add(new RowProblems.RowProblem(open.row().rowNumber(), open.key(), result, describeCause(payout)));
+        }
+    }
+
+    private static String describeCause(@Nullable Payout payout) {
+        if (payout == null) {
+            return "a restore or a forced failover has lost the payout. Run the file again.";
+        }
+        if (payout.conflict()) {
+            return "a receipt conflicts with the payout";
+        }
+        String code = payout.bankReturn() == null
+                ? payout.declineCode()
+                : payout.bankReturn().code();
+        return switch (payout.state()) {
+            case DECLINED ->
+                "the bank %s it%s"
+                        .formatted(
+                                payout.bankReturn() == null ? "declined" : "returned",
+                                code == null ? "" : " with the code " + code);
+            case CANCELLED -> "it was cancelled";
+            default -> "it did not settle within --wait-timeout";
+        };
+    }
+}
