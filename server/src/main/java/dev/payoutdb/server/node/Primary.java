@@ -3,12 +3,14 @@ package dev.payoutdb.server.node;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.PrimaryStatus;
+import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -158,6 +160,17 @@ final class Primary implements NodeRole, WitnessRetention {
 
     boolean isActive() {
         return active;
+    }
+
+    /** Offers this role to the standby, with {@code reason} as the attribution. */
+    void switchOver(String reason) {
+        switchover.begin(
+                PromotionRequest.newBuilder()
+                        .setAttribution(Attribution.newBuilder()
+                                .setActor(context.getName())
+                                .setReason(reason))
+                        .build(),
+                (_, _) -> {});
     }
 
     long countFencedWitnesses() {
