@@ -42,7 +42,7 @@ final class NodeService implements Service {
 
     @Override
     public List<StoreCheck> getStoreChecks() {
-        return List.of(opened.state()::verifyFiles);
+        return List.of(new JournalCheck(runtime.getEnvironment(), opened.log().store()), opened.state()::verifyFiles);
     }
 
     @Override

@@ -24,6 +24,11 @@ final class WitnessService implements Service {
     }
 
     @Override
+    public List<StoreCheck> getStoreChecks() {
+        return List.of(new JournalCheck(runtime.getEnvironment(), log.store()));
+    }
+
+    @Override
     public boolean isReady() {
         return witness.isServing();
     }
