@@ -170,12 +170,14 @@ public final class Witness {
 
     private void receiveForShard(WitnessShard shard, String peer, Envelope envelope) {
         if (!Histories.areCompatible(shard.getHistory(), envelope.getHistory())) {
-            // The message answers no request. It only shows the node this witness's history.
-            messenger.send(
-                    peer,
-                    Envelope.newBuilder()
-                            .setShard(envelope.getShard())
-                            .setWitnessStatus(WitnessStatus.getDefaultInstance()));
+            // The message answers no request. It only shows a node this witness's history.
+            if (!envelope.hasChunkRead()) {
+                messenger.send(
+                        peer,
+                        Envelope.newBuilder()
+                                .setShard(envelope.getShard())
+                                .setWitnessStatus(WitnessStatus.getDefaultInstance()));
+            }
             return;
         }
         switch (envelope.getMessageCase()) {
