@@ -1,0 +1,43 @@
+# History IDs
+
+## Problem
+
+A cluster was rehearsed, wiped and formatted again with the same topology, and one standby kept its directory. Its log
+ended at epoch 1 and a position that the new log also reached, so it matched. After a failover the ledger was complete and
+signed off, and a second run of the payroll paid 480 of 480 twice. PostgreSQL prevents the same mistake with the system identifier
+that `initdb` generates.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A random ID in the topology file, written by `init` | Rejected: a rehearsal keeps the file |
+| An ID written by `format` | Rejected: each witness is formatted alone, and nodes are not formatted |
+| An ID in the connection's handshake | Rejected: one connection to a witness carries many shards, and the simulation would not cover it |
+| An ID in the first epoch start, sent in each envelope | Chosen. Messages to routers carry none, which spares the read path. |
+
+## Decisions
+
+- **Every epoch start proposes an ID, and applying the log keeps the first.** The first plan had a candidate search the
+  selected evidence for its predecessor's uncommitted ID. Deciding at the apply step gives the same result with no search, and
+  a store can only ever adopt a committed ID. If a witness adopted a proposal, a first candidate's death would exclude that witness.
+- **A restore's history does not match its parent.** The first design was a lineage, in which a prefix matches. It fails for
+  the most likely foreign directory of all: that of a restore drill, which descends from production and has a far higher
+  epoch. So a restored state has no ID and only a parent, and matches only stores with the same parent. Data of format
+  version 1 is the same case, with the parent 1.
+- **The node, and not the router, guards reads.** A read with a token needs no contact with the primary, so a foreign node
+  could answer it by position. A router that starts while the primary is down does not know the history. The node
+  instead answers no read until a primary or two witnesses confirm it. That costs the token reads of a node that restarts while cut off from all of them.
+- **A gateway tags its rows instead of going absent.** Its rows are independent facts, and an absent gateway would
+  stop payments for no gain.
+- **Coordinators compare an ensemble ID before ZooKeeper starts.** A check afterwards is too late, because the database with
+  the highest transaction ID wins the election. A first version also started when the peers had no ID yet, which is exactly the state of
+  two newly formatted members beside a rehearsal's third.
+
+## Clones
+
+A copy of the primary on other ports has the right history. It connected to the witnesses, took an epoch that no router
+could reach, and stopped the shard. A self-check by dialing its own address passes, because the clone's file has the clone's address.
+Dialing back before every new process's first message would exclude a node from any witness whose file has a typo. The
+chosen rule acts only on a conflict: connections carry a random instance ID, and the instance that answers a dial wins. A node
+also takes no epoch until it has been dialed. With a clone running, 4 of 4 writes then succeeded.

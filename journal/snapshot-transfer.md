@@ -1,0 +1,43 @@
+# Snapshot transfer and state repair
+
+## Problems
+
+- A page of 4 MiB had a timeout of 3 s. At 250 KB/s no page arrived in time, and each new attempt discarded the staged rows.
+- A source that met a damaged block halted, and set its whole store aside. Four nodes with one flipped bit each, and a fifth that
+  needed a snapshot, ended as five empty nodes.
+
+## Options for resuming
+
+| Option | Result |
+|---|---|
+| Longer or adaptive timeouts | Some link is always slower, and a failover still loses everything |
+| Continue at the last key, from another snapshot | Wrong: applying the log is not idempotent, so all rows must be of one position |
+| Send the rows that changed since a position | Claims and indexes have no version, and each new table would need one |
+| Keep a RocksDB checkpoint on the source | Survives a restart, but not the source's loss |
+| One digest for each key range | Keys are random, so under load every range differs |
+| A hash of each row that the reader has | Chosen. It knows nothing about tables, and assumes nothing about the staged rows. |
+
+The same hashes make a repair cheap, because the damaged node's own readable rows count as known.
+
+A lost page is detected without a timeout. The reader sends a keep-alive on the page's connection, whose reply can only
+overtake a page that was lost. Whether the source is alive is asked on the control lane. A standby with 12,000 payouts
+now catches up in 11 s at 250,000 bytes/s, on a local cluster.
+
+## Options when every copy is damaged
+
+| Option | Result |
+|---|---|
+| Repair the block from a peer, as TigerBeetle's scrubber does | Needs byte-identical files, and each node's RocksDB compacts by itself |
+| A log record at which all nodes take a snapshot | Needs a working primary, which such a shard may lack |
+| The damaged reader applies its log up to exactly the source's position, and supplies the rows that the source cannot read | Chosen |
+
+The position indexes are paged differently on each node, so such a table comes whole from one side. In the case above,
+all four damaged nodes repaired themselves, and all five ended with 10,000 of 10,000 payouts.
+
+## What failed
+
+- Staged rows that survive a restart broke the old loader, which only added rows: 3 of 200 seeds ended with payouts in a
+  replica's pending index that were long paid. A page now also deletes the known rows that it does not confirm.
+- The source took any fetch as the end of a load. A repairing node fetches during its load, so 19 of 691 seeds never finished a repair.
+- Catching damage everywhere, so that no node exits, was rejected. An exception in the middle of a primary's task leaves rows
+  half changed, and requests that depend on them. Only a node that already repairs, and so serves nothing, catches it.
