@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,8 +156,17 @@ public final class Router {
     /** Reads up to {@link #MAX_BATCH_SIZE} payouts. */
     public void readPayouts(
             List<String> idempotencyKeys, ReadOptions options, Consumer<BatchResponse<StoredPayout>> callback) {
+        readPayouts(idempotencyKeys, options, _ -> true, callback);
+    }
+
+    /** As above, but a payout for which {@code reserveHeap} returns false is dropped at its arrival, and its read fails. */
+    public void readPayouts(
+            List<String> idempotencyKeys,
+            ReadOptions options,
+            Predicate<StoredPayout> reserveHeap,
+            Consumer<BatchResponse<StoredPayout>> callback) {
         checkArgument(idempotencyKeys.size() <= MAX_BATCH_SIZE, "Too many idempotencyKeys: %s", idempotencyKeys.size());
-        new BulkLookup(createRead(options), idempotencyKeys, callback).startReads();
+        new BulkLookup(createRead(options), idempotencyKeys, reserveHeap, callback).startReads();
     }
 
     public void readAccount(String accountId, ReadOptions options, Consumer<Response<StoredAccount>> callback) {

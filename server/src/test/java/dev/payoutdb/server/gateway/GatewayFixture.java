@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.BatchQuery;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Pull;
@@ -38,6 +39,7 @@ final class GatewayFixture {
 
     private final Random random = new Random(1);
     private Network.Receiver receiver;
+    private History history = History.getDefaultInstance();
 
     GatewayFixture(int shardCount, Map<Setting, Long> settings) {
         List<ProcessSpec> nodes = new ArrayList<>();
@@ -87,8 +89,14 @@ final class GatewayFixture {
         gateway.start();
     }
 
+    void setHistoryId(long id) {
+        history = History.newBuilder().setId(id).build();
+    }
+
     void deliver(int shard, long epoch, Envelope.Builder envelope) {
-        receiver.receive(getPrimary(shard, epoch), envelope.setShard(shard).build());
+        receiver.receive(
+                getPrimary(shard, epoch),
+                envelope.setShard(shard).setHistory(history).build());
     }
 
     void announcePrimary(int shard, long epoch) {

@@ -109,6 +109,16 @@ class ReceiptReadTest {
     }
 
     @Test
+    void servesStoredReceiptsOnlyToTheirOwnHistory() {
+        fixture.setHistoryId(7);
+        sendBatches(1, 5, 1, 1);
+        assertThat(readStore(0, 0)).containsExactly("e1-p5");
+
+        fixture.setHistoryId(8);
+        assertThat(readStore(0, 0)).isEmpty();
+    }
+
+    @Test
     void keepsBothBatchesOfAReusedPosition() {
         sendBatches(1, 5, 1, 1);
         sendBatches(2, 5, 1, 1);

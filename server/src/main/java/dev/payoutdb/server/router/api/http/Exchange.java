@@ -147,6 +147,10 @@ public final class Exchange {
                     ProblemCode.OVERLOADED,
                     "The router has no buffer space for this request now. Retry later, or send a smaller one.");
         }
+        recordReservation(bytes);
+    }
+
+    private void recordReservation(long bytes) {
         reservedBytes += bytes;
         if (bufferTimeout == null) {
             bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireReservation);
@@ -175,6 +179,19 @@ public final class Exchange {
         if (bytes > BufferBudget.UNBUDGETED_BYTES) {
             reserve(bytes);
         }
+    }
+
+    /** As {@link #reserveLargePayouts}, for one payout of a reply that is being collected. Returns false without room. */
+    public boolean tryReservePayout(StoredPayout payout) {
+        long bytes = BufferBudget.estimateExcessBytes(payout);
+        if (bytes == 0) {
+            return true;
+        }
+        if (finished || !budget.tryReserve(bytes)) {
+            return false;
+        }
+        recordReservation(bytes);
+        return true;
     }
 
     private void expireReservation() {

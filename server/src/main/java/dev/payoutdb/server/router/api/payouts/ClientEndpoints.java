@@ -127,12 +127,10 @@ public final class ClientEndpoints {
 
     public void lookUpPayouts(Exchange exchange) {
         ReadOptions options = createReadOptions(exchange);
-        Continuation<List<Item<StoredPayout>>> reply = results -> {
-            exchange.reserveLargePayouts(Item.getValues(results).stream());
-            Item.replyResults(exchange, results, payoutWriter::write);
-        };
-        BiConsumer<List<String>, Consumer<BatchResponse<StoredPayout>>> read =
-                (keys, callback) -> admitRead(exchange, keys.size(), () -> router.readPayouts(keys, options, callback));
+        Continuation<List<Item<StoredPayout>>> reply =
+                results -> Item.replyResults(exchange, results, payoutWriter::write);
+        BiConsumer<List<String>, Consumer<BatchResponse<StoredPayout>>> read = (keys, callback) -> admitRead(
+                exchange, keys.size(), () -> router.readPayouts(keys, options, exchange::tryReservePayout, callback));
         Continuation<List<Item<String>>> lookUp = items -> callBatch(exchange, items, read, reply);
         BodyReader.read(
                 exchange,
