@@ -3,8 +3,8 @@ info:
   title: payoutdb
   version: '1'
   description: |
-    The HTTP API of the routers. A `client` credential may call the operations tagged `payouts` and `accounts`, and
-    `getCredential`. An `auditor` may call every operation that changes nothing. An `operator` may call all.
+    The HTTP API of the routers. A `client` credential may call the operations tagged `payouts`, `pay-runs` and
+    `accounts`, and `getCredential`. An `auditor` may call every operation that changes nothing. An `operator` may call all.
 
     Unknown body fields and unknown query parameters are refused. Times are RFC 3339 in UTC. Later versions may add
     fields to replies.
@@ -14,6 +14,7 @@ security:
   - bearer: []
 tags:
   - {name: payouts}
+  - {name: pay-runs}
   - {name: accounts}
   - {name: ledgers}
   - {name: operations}
@@ -52,6 +53,9 @@ paths:
         itself, and divide it into ranges of `commit.position`.
       parameters:
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/PayRunFilter'
+        - $ref: '#/components/parameters/OwedFilter'
+        - $ref: '#/components/parameters/ConflictFilter'
         - $ref: '#/components/parameters/ShardFilter'
         - name: after_position
           in: query
@@ -80,6 +84,9 @@ paths:
       summary: Export payouts across shards
       parameters:
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/PayRunFilter'
+        - $ref: '#/components/parameters/OwedFilter'
+        - $ref: '#/components/parameters/ConflictFilter'
         - $ref: '#/components/parameters/ShardFilter'
         - $ref: '#/components/parameters/ExportFormat'
         - $ref: '#/components/parameters/SessionToken'
@@ -220,6 +227,294 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/payouts/{idempotency_key}/settle-conflict:
+    post:
+      operationId: settleConflict
+      tags: [operations]
+      summary: Record that a conflict was reviewed with the bank
+      description: >-
+        It ends the alarm, and changes no state.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SettleConflictRequest'}}}
+      responses:
+        '200':
+          description: The payout.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payouts/{idempotency_key}/cancel:
+    post:
+      operationId: cancelPayout
+      tags: [payouts]
+      summary: Stop a payout that is not sent yet
+      description: >-
+        Safe to repeat. If it is too late, the reply is 409 `precondition_failed`. The key stays used.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CancelRequest'}}}
+      responses:
+        '200':
+          description: The cancelled payout.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-cancellations:
+    post:
+      operationId: cancelPayouts
+      tags: [payouts]
+      summary: Stop up to 10,000 payouts
+      description: >-
+        Not atomic. A payout for which it is too late has the error `precondition_failed`.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/KeysWithReason'}}}
+      responses:
+        '200':
+          description: One result for each key, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-write-offs:
+    post:
+      operationId: writeOffPayouts
+      tags: [operations]
+      summary: Record that up to 10,000 failed payouts need no replacement
+      description: >-
+        Not atomic. They keep their state, and are no longer owed.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/KeysWithReason'}}}
+      responses:
+        '200':
+          description: One result for each key, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payouts/{idempotency_key}/reissue:
+    post:
+      operationId: reissuePayout
+      tags: [payouts]
+      summary: Pay a cancelled, declined or returned payout again
+      description: >-
+        The replacement has the stored request, under a key that is derived from the original's. So it is safe to
+        repeat.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '201':
+          description: The replacement.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        '200':
+          description: The replacement of an earlier reissue, with `replayed` set to true.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-reissues:
+    post:
+      operationId: reissuePayouts
+      tags: [payouts]
+      summary: Reissue up to 10,000 payouts
+      description: >-
+        Not atomic. Each result has the replacement.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}
+      responses:
+        '200':
+          description: One result for each key, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payout-changes:
+    get:
+      operationId: listPayoutChanges
+      tags: [payouts]
+      summary: Read the change feed
+      description: >-
+        The present state of each payout that was created or has changed after `cursor`. A payout may appear more than
+        once. A cursor never expires.
+      parameters:
+        - {name: start, in: query, description: Without `cursor`., schema: {type: string, enum: [beginning, now]}}
+        - $ref: '#/components/parameters/ShardFilter'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/ChangePage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}:
+    get:
+      operationId: getPayRun
+      tags: [pay-runs]
+      summary: Sum a pay run
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The pay run.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/payouts:
+    get:
+      operationId: listPayRunPayouts
+      tags: [pay-runs]
+      summary: List a pay run's payouts
+      description: >-
+        By shard, and in log order within a shard.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/OwedFilter'
+        - $ref: '#/components/parameters/ConflictFilter'
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayoutPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/cancel:
+    post:
+      operationId: cancelPayRun
+      tags: [pay-runs]
+      summary: Stop a pay run permanently
+      description: >-
+        It cancels the unsent payouts, and all that arrive or return to the outbox later. It is safe to repeat. A 503
+        names the shards that may not have stopped.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: The pay run afterwards. It was too late for each payout that is not `cancelled`.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/manifest:
+    get:
+      operationId: getManifest
+      tags: [pay-runs]
+      summary: Read the digests of a pay run's files
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The manifest. Its version is 0 if the run has none.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Manifest'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/manifest/key-sets:
+    post:
+      operationId: addManifestKeySet
+      tags: [pay-runs]
+      summary: Add the digest of a file's keys
+      description: >-
+        The reply is 409 `version_conflict` if another digest has taken `expected_version`.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/KeySetRequest'}}}
+      responses:
+        '200':
+          description: The manifest.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Manifest'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/manifest/keys:
+    post:
+      operationId: addManifestKeys
+      tags: [pay-runs]
+      summary: Add up to 10,000 keys to a manifest
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}
+      responses:
+        '200':
+          description: All keys but the unavailable ones are committed.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/ManifestKeys'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/manifest/key-lookups:
+    post:
+      operationId: lookUpManifestKeys
+      tags: [pay-runs]
+      summary: Find the keys that are neither in a manifest nor used
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}
+      responses:
+        '200':
+          description: The new keys.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/ManifestKeys'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/derived-key-count:
+    get:
+      operationId: countDerivedKeys
+      tags: [pay-runs]
+      summary: Count the used keys that were derived from a pay run's ID
+      description: >-
+        They reveal a run that was paid without a manifest.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The count on the available shards.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/DerivedKeyCount'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/shards:
     get:
       operationId: listShards
@@ -301,8 +596,8 @@ paths:
       tags: [operations]
       summary: Stop sending payouts to the bank
       description: >-
-        The shard still accepts payouts. Batches that are already committed are still sent. A pause gets
-        `version_conflict` if a resume that may be later, or a promotion, has overtaken it.
+        The shard still accepts payouts. Batches that are already committed are still sent. A pause wins against a
+        concurrent resume.
       parameters:
         - $ref: '#/components/parameters/Shard'
         - $ref: '#/components/parameters/SessionToken'
@@ -322,8 +617,8 @@ paths:
       tags: [operations]
       summary: Undo a pause
       description: >-
-        A ledger that is not signed off still holds the outbox. A resume gets `version_conflict` unless the last pause
-        provably precedes it. `expected_version` is the shard's `pause_version`.
+        A ledger that is not signed off still holds the outbox. `expected_version` is required. The reply is
+        `version_conflict` unless it is the shard's `pause_version`.
       parameters:
         - $ref: '#/components/parameters/Shard'
         - $ref: '#/components/parameters/SessionToken'
@@ -383,6 +678,8 @@ paths:
         - $ref: '#/components/parameters/LedgerId'
         - $ref: '#/components/parameters/StatusFilter'
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/OwedFilter'
+        - $ref: '#/components/parameters/ConflictFilter'
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/MaxStaleness'
@@ -426,6 +723,25 @@ paths:
         - $ref: '#/components/parameters/SessionToken'
       responses:
         '200': {$ref: '#/components/responses/Export'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/incidents/{id}/pay-runs:
+    get:
+      operationId: listIncidentPayRuns
+      tags: [ledgers]
+      summary: List the pay runs that have payouts in an incident's ledgers
+      description: >-
+        By ID. Every shard must be available.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: incident-s7-e3}
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayRunCountPage'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/gap-ledgers/{id}/sign-off:
@@ -513,8 +829,8 @@ paths:
       summary: Declare a site lost
       description: >-
         Witnesses then stop retaining evidence for the site's nodes, and may start without the site. A declaration or a
-        withdrawal replaces the opposite only if that provably precedes it, and otherwise gets `version_conflict`.
-        `expected_version` is the site's `version`.
+        withdrawal replaces the opposite only if `expected_version` is the site's `version`, and otherwise gets
+        `version_conflict`. Here it defaults to 0, the version of a site that was never declared lost.
       parameters:
         - $ref: '#/components/parameters/Site'
         - $ref: '#/components/parameters/SessionToken'
@@ -680,6 +996,11 @@ components:
     Site: {name: site, in: path, required: true, schema: {type: string}}
     LedgerId: {name: id, in: path, required: true, schema: {type: string}, example: s7-e3}
     ShardFilter: {name: shard, in: query, schema: {type: integer, minimum: 0}}
+    PayRunId: {name: pay_run_id, in: path, required: true, schema: {$ref: '#/components/schemas/PayRunId'}}
+    PayRunFilter: {name: pay_run_id, in: query, schema: {$ref: '#/components/schemas/PayRunId'}}
+    OwedFilter: {name: owed, in: query, description: Only payouts with `owed`., schema: {type: boolean, default: false}}
+    ConflictFilter:
+      {name: conflict, in: query, description: Only payouts with `conflict`., schema: {type: boolean, default: false}}
     StateFilter: {name: state, in: query, schema: {$ref: '#/components/schemas/PayoutState'}}
     StatusFilter: {name: status, in: query, schema: {$ref: '#/components/schemas/GapStatus'}}
     ExportFormat: {name: format, in: query, schema: {type: string, enum: [csv, jsonl], default: csv}}
@@ -704,6 +1025,7 @@ components:
   schemas:
     IdempotencyKey: {type: string, minLength: 1, maxLength: 255, description: Global and permanent. Case-sensitive.}
     AccountId: {type: string, minLength: 1, maxLength: 64}
+    PayRunId: {type: string, minLength: 1, maxLength: 255, description: Case-sensitive. No space at either end.}
     AmountMinor: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
     Currency: {type: string, pattern: '^[A-Z]{3}$', description: An ISO 4217 code.}
     Position: {type: integer, format: int64, minimum: 0}
@@ -720,7 +1042,8 @@ components:
     PayoutState:
       description: >-
         `pending`: no send is known. `uncertain`: it may have reached the bank, and is never sent again on a guess.
-        `cancelled`: closed by an operator. `paid` and `declined` never turn back.
+        `cancelled`: stopped before it was sent, or closed by an operator. `declined`: refused or returned by the bank.
+        A receipt overrides the state that an operator recorded.
       type: string
       enum: [pending, uncertain, paid, declined, cancelled]
     GapStatus:
@@ -766,7 +1089,12 @@ components:
           additionalProperties: {type: [string, 'null'], maxLength: 500}
         replaces:
           type: [string, 'null']
-          description: The key of a cancelled payout of the same account, which can be replaced once.
+          description: The key of a cancelled, declined or returned payout of the same account, which can be replaced once.
+        pay_run_id:
+          description: >-
+            The key's first submission decides it, and it is not compared in a replay. A replacement without one joins
+            its original's pay run, unless that is cancelled.
+          oneOf: [{$ref: '#/components/schemas/PayRunId'}, {type: 'null'}]
     PayoutBatch:
       type: object
       additionalProperties: false
@@ -827,6 +1155,42 @@ components:
             actor: {type: string}
             reason: {type: string}
             bank_confirmation: {type: string}
+            state: {$ref: '#/components/schemas/FinalState'}
+        owed:
+          description: It is pending or uncertain, or has failed and is neither replaced, cancelled on request nor written off.
+          type: boolean
+        pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+        submitted_by: {type: string, description: The name of the credential that first submitted it.}
+        decline_code: {type: string, description: The bank's code for a decline.}
+        return:
+          description: Present if the bank paid it and the money came back. The state is then `declined`.
+          type: object
+          required: [receipt_id, code, recorded_at]
+          properties:
+            receipt_id: {type: string}
+            code: {type: [string, 'null'], examples: [R02]}
+            recorded_at: {$ref: '#/components/schemas/Time'}
+        cancellation: {$ref: '#/components/schemas/Attribution', description: Who stopped it or its pay run.}
+        write_off: {$ref: '#/components/schemas/Attribution'}
+        conflict:
+          description: Present while a receipt conflicts with the payout or its resolution, and no operator has settled that.
+          type: boolean
+        conflict_settlement: {$ref: '#/components/schemas/Attribution'}
+        conflicting_receipts:
+          description: >-
+            Receipts with this key that have other content, are unreadable, or are a second one. One that is neither
+            declined nor reversed blocks cancelling and replacing.
+          type: array
+          items:
+            type: object
+            required: [receipt_id, explanation, declined, reversed, amount_minor, currency]
+            properties:
+              receipt_id: {type: string}
+              explanation: {type: string}
+              declined: {type: boolean}
+              reversed: {type: boolean}
+              amount_minor: {type: [integer, 'null'], format: int64}
+              currency: {type: [string, 'null']}
         late_receipt:
           description: Present if a receipt arrived after an operator had closed the payout with another result.
           type: boolean
@@ -872,6 +1236,126 @@ components:
         payout_count: {$ref: '#/components/schemas/Count'}
         totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
 
+    PayRun:
+      type: object
+      required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
+                 withdrawn_count, conflict_count, missing_count, totals, owed, cancellation, cancelled,
+                 unavailable_shards]
+      properties:
+        pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+        settled: {type: boolean, description: No payout is pending or uncertain.}
+        fully_paid:
+          description: Every line is paid, itself or through a replacement in this run, and none has an open conflict.
+          type: boolean
+        payout_count: {$ref: '#/components/schemas/Count', description: Replacements included.}
+        replacement_count: {$ref: '#/components/schemas/Count'}
+        replaced_elsewhere_count: {$ref: '#/components/schemas/Count', description: Replaced outside this run.}
+        withdrawn_count: {$ref: '#/components/schemas/Count', description: Cancelled on request or written off.}
+        conflict_count: {$ref: '#/components/schemas/Count'}
+        missing_count:
+          $ref: '#/components/schemas/OptionalCount'
+          description: At least this many keys of the manifest have no payout in this run.
+        totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
+        owed: {type: array, items: {$ref: '#/components/schemas/Total'}}
+        cancellation: {$ref: '#/components/schemas/OptionalAttribution'}
+        cancelled: {type: boolean, description: Every shard has the cancellation.}
+        unavailable_shards: {type: array, items: {type: integer}}
+    PayRunCount:
+      type: object
+      required: [pay_run_id, payout_count]
+      properties:
+        pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+        payout_count: {$ref: '#/components/schemas/Count'}
+    PayRunCountPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/PayRunCount'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+    KeySet:
+      type: object
+      required: [digest, key_count, submitted_by]
+      properties:
+        digest: {type: string}
+        key_count: {$ref: '#/components/schemas/Count'}
+        submitted_by: {type: string}
+    Manifest:
+      type: object
+      required: [version, may_be_lost, key_sets]
+      properties:
+        version: {$ref: '#/components/schemas/Count'}
+        may_be_lost:
+          description: The cluster is older than manifests or has lost records, so version 0 does not prove a new run.
+          type: boolean
+        key_sets: {type: array, description: The newest 100., items: {$ref: '#/components/schemas/KeySet'}}
+    KeySetRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_version, digest, key_count]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Count'}
+        digest:
+          description: The sum of the keys' SHA-256 digests modulo 2^256, in lower-case hexadecimal without leading zeros.
+          type: string
+          maxLength: 128
+        key_count: {$ref: '#/components/schemas/Count'}
+    ManifestKeys:
+      type: object
+      required: [new_indexes, unavailable_indexes, unavailable_shards]
+      properties:
+        new_indexes: {type: array, items: {type: integer}, description: In a lookup only.}
+        unavailable_indexes: {type: array, items: {type: integer}}
+        unavailable_shards: {type: array, items: {type: integer}}
+    DerivedKeyCount:
+      type: object
+      required: [key_prefix, key_count, unavailable_shards]
+      properties:
+        key_prefix: {type: string}
+        key_count: {$ref: '#/components/schemas/Count'}
+        unavailable_shards: {type: array, items: {type: integer}}
+    ChangePage:
+      type: object
+      required: [data, next_cursor, has_more, unavailable_shards]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Payout'}}
+        next_cursor: {type: string}
+        has_more: {type: boolean, description: False once the shards that answered have no further change.}
+        unavailable_shards: {type: array, items: {type: integer}, description: Their changes follow in a later page.}
+    Keys:
+      type: object
+      additionalProperties: false
+      required: [idempotency_keys]
+      properties:
+        idempotency_keys:
+          {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/IdempotencyKey'}}
+    KeysWithReason:
+      type: object
+      additionalProperties: false
+      required: [idempotency_keys, reason]
+      properties:
+        idempotency_keys:
+          {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/IdempotencyKey'}}
+        reason: {$ref: '#/components/schemas/ReasonText'}
+    CancelRequest:
+      type: object
+      additionalProperties: false
+      required: [reason]
+      properties:
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        account_id: {$ref: '#/components/schemas/AccountId'}
+    SettleConflictRequest:
+      type: object
+      additionalProperties: false
+      required: [reason, expected_version, bank_confirmation]
+      properties:
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        expected_version: {$ref: '#/components/schemas/Position'}
+        bank_confirmation: {type: string, minLength: 1, maxLength: 1000}
+        account_id: {$ref: '#/components/schemas/AccountId'}
+        receipts_reversed:
+          description: The bank confirms that the conflicting receipts moved no money. A false statement can pay twice.
+          type: boolean
+
     Reason:
       type: object
       additionalProperties: false
@@ -887,11 +1371,12 @@ components:
         expected_version:
           description: >-
             The version that the caller read. With it, the request undoes nothing later, however long it is delayed on
-            its way to a router and however often it is repeated.
+            its way to a router and however often it is repeated. Only a site's first declaration may omit it.
           type: integer
           minimum: 0
         elapsed_ms:
-          description: How long ago the caller began, such as before it read the version. The request counts as that old.
+          description: Ignored.
+          deprecated: true
           type: integer
           minimum: 0
           maximum: 2147483647
@@ -1243,7 +1728,8 @@ components:
         recorded_at: {$ref: '#/components/schemas/Time'}
         action:
           type: string
-          enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence]
+          enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
+                 settle_conflict, cancel, cancel_pay_run, write_off]
         actor: {type: string}
         reason: {type: string}
         ledger_id: {type: string}
@@ -1252,6 +1738,8 @@ components:
         idempotency_key: {type: string}
         state: {$ref: '#/components/schemas/FinalState'}
         bank_confirmation: {type: string}
+        receipts_reversed: {type: boolean}
+        pay_run_id: {type: string}
     OperatorActionPage:
       type: object
       required: [data, next_cursor]

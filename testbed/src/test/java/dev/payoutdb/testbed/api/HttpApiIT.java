@@ -67,6 +67,14 @@ class HttpApiIT {
 
     @Nested
     @Order(3)
+    class PayRuns extends PayRunCases {
+        PayRuns() {
+            super(api);
+        }
+    }
+
+    @Nested
+    @Order(4)
     class Operators extends OperatorCases {
         Operators() {
             super(api);
@@ -74,7 +82,7 @@ class HttpApiIT {
     }
 
     @Nested
-    @Order(4)
+    @Order(5)
     class Incident extends IncidentCases {
         Incident() {
             super(api);
@@ -82,7 +90,7 @@ class HttpApiIT {
     }
 
     @Nested
-    @Order(5)
+    @Order(6)
     class Afterwards {
         @Test
         void everyDocumentedOperationHasSucceeded() {

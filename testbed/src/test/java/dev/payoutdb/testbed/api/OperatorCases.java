@@ -187,6 +187,7 @@ abstract class OperatorCases {
     void failsOverListsTheGapAndKeepsCursorsValid() {
         api.cluster.stallReplication(ReplicationScope.ofShard(0));
         List<ObjectNode> payouts = createPayroll("gap", 60);
+        payouts.forEach(payout -> payout.put("pay_run_id", "gap"));
         api.submit(payouts);
         List<String> gapKeys = getKeys(api.awaitState(payouts, "paid").stream()
                 .filter(payout -> payout.at("/commit/shard").asInt() == 0)
@@ -214,6 +215,10 @@ abstract class OperatorCases {
         assertThat(getKeys(operator.listAll(path + "/entries?limit=7&status=recovered&state=paid")))
                 .containsExactlyInAnyOrderElementsOf(gapKeys);
         assertThat(operator.listAll(path + "/entries?status=unresolved")).isEmpty();
+        assertThat(operator.listAll("/v1/incidents/%s/pay-runs"
+                        .formatted(ledger.get("incident_id").asText())))
+                .extracting(run -> run.get("pay_run_id").asText() + " " + run.get("payout_count"))
+                .containsExactly("gap " + gapKeys.size());
         assertThat(getKeys(operator.getJson("/v1/payouts?shard=0&cursor=" + cursor)
                         .get("data")
                         .valueStream()

@@ -156,6 +156,15 @@ public final class ExportEndpoints {
         if (filter.getState() != PayoutState.PAYOUT_STATE_UNSPECIFIED) {
             notes.add("only state " + JsonValues.getLabel(filter.getState()));
         }
+        if (filter.getOwed()) {
+            notes.add("only payouts that are owed");
+        }
+        if (filter.getConflict()) {
+            notes.add("only payouts with an open conflict");
+        }
+        if (!filter.getPayRunId().isEmpty()) {
+            notes.add("only one pay run");
+        }
         String search = exchange.getQuery().getString("key_or_account");
         if (search != null) {
             notes.add("only one key or account");
