@@ -53,6 +53,10 @@ test("leads from the router's root to the incident", async () => {
   await checkScreen('overview');
   await page.goto(`${PAYOUTDB_URL}/console#/incidents/incident-s1-e2`);
   await page.getByText('Rows 1 to 25 of 61 payouts').waitFor();
+  await getButton('Affected pay runs').click();
+  await dialog.getByRole('link', { name: 'january' }).click();
+  await page.getByText('fully paid', { exact: true }).waitFor();
+  await page.goBack();
 });
 
 test('searches only the entries that match the filters, and exports those', async () => {

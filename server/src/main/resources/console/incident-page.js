@@ -58,6 +58,7 @@ function createHeading(incident) {
       formatDateTime(incident.startTime),
       requester && [` · ${requester.actor}: `, createUserText(requester.reason)],
     ),
+    html('button.link', { onclick: () => openPayRunDialog(incident) }, 'Affected pay runs'),
   );
 }
 
@@ -184,7 +185,8 @@ function createLedgerCard({ ledgers }) {
   return createCard('Ledgers', null, createTable(headings, rows));
 }
 
-function createPayRunCard(getIncident) {
+/** The primaries scan the ledgers for this list, so it is read only on request. */
+function openPayRunDialog(incident) {
   const table = new PagedTable({
     headings: ['Pay run', '>Payouts in the gap'],
     createCells: ({ pay_run_id, payout_count }) => [
@@ -194,10 +196,10 @@ function createPayRunCard(getIncident) {
     summarize: (runs) => formatNoun(runs.length, 'pay run'),
   });
   table.show({
-    createPages: () => iteratePages(`/v1/incidents/${getIncident().id}/pay-runs`, {}),
+    createPages: () => iteratePages(`/v1/incidents/${incident.id}/pay-runs`, {}),
     emptyText: 'No payout of the gap names a pay run.',
   });
-  return createCard('Pay runs', null, table.element);
+  openDialog('Pay runs in this gap', table.element, html('footer', createCloseButton('Close')));
 }
 
 /** The totals say which ledgers match, so that no node scans a ledger for nothing. */
@@ -271,10 +273,7 @@ export function mountIncidentPage(container, id) {
     }
     if (!entries) {
       entries = createEntriesCard(() => incident);
-      container.append(
-        createPayRunCard(() => incident),
-        entries.element,
-      );
+      container.append(entries.element);
     }
     updateChildren(
       summary,

@@ -23,11 +23,13 @@ public final class HealthResponder implements Network.Receiver {
     private final Network network;
     private final EventLoop loop;
     private final Conditions conditions;
+    private final String machineId;
     private final Map<String, RouterReport> routerReports = new TreeMap<>();
     private Map<String, String> hashedProperties = Map.of();
     private long propertiesHash;
 
-    public HealthResponder(Network network, EventLoop loop, Conditions conditions) {
+    public HealthResponder(Network network, EventLoop loop, Conditions conditions, String machineId) {
+        this.machineId = machineId;
         this.network = network;
         this.loop = loop;
         this.conditions = conditions;
@@ -48,6 +50,8 @@ public final class HealthResponder implements Network.Receiver {
         HealthReport.Builder report = HealthReport.newBuilder()
                 .addAllConditions(conditions.collect())
                 .setVersion(Release.VERSION)
+                .setWallTimeMs(loop.currentTimeMillis())
+                .setMachineId(machineId)
                 .setPropertiesHash(propertiesHash);
         if (query.getKnownPropertiesHash() != propertiesHash) {
             report.putAllProperties(hashedProperties);

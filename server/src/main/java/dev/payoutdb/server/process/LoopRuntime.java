@@ -12,6 +12,9 @@ import dev.payoutdb.server.transport.NettyEventLoop;
 import dev.payoutdb.server.transport.NettyNetwork;
 import dev.payoutdb.server.transport.NettyTransport;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -67,7 +70,8 @@ final class LoopRuntime {
         loop.execute(this::scheduleDelayProbe);
         Address address = context.config().listenAddress();
         if (address != null) {
-            HealthResponder responder = new HealthResponder(network, loop, environment.conditions());
+            HealthResponder responder = new HealthResponder(
+                    network, loop, environment.conditions(), address.isLoopback() ? "" : readMachineId());
             UnreachableReporter reporter = new UnreachableReporter(environment);
             setHealthReceiver((peer, envelope) -> {
                 reporter.recordQuery(peer);
@@ -80,6 +84,17 @@ final class LoopRuntime {
 
     void setRecordReceiver(Network.Receiver receiver) {
         run(() -> network.setRecordReceiver(receiver));
+    }
+
+    /** Has the host name too, because virtual machines that were cloned while running share their boot ID. */
+    private static String readMachineId() {
+        try {
+            return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
+                            .toString()
+                    + Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).toString();
+        } catch (IOException _) {
+            return "";
+        }
     }
 
     void setHealthReceiver(Network.Receiver receiver) {

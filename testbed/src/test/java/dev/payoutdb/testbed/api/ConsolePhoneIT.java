@@ -38,6 +38,7 @@ class ConsolePhoneIT {
             api.cluster.stallReplication(ReplicationScope.ALL);
             api.submitUncertain(List.of(createPayout("k".repeat(255), "worker", 250_000)));
             List<ObjectNode> payroll = createPayroll("payroll", 60);
+            payroll.forEach(payout -> payout.put("pay_run_id", "january"));
             api.submit(payroll);
             api.awaitState(payroll, "paid");
             api.cluster.destroy("node-0-0", "node-1-0");

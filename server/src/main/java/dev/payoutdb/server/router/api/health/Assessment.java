@@ -64,6 +64,8 @@ record Assessment(
         }
         new RedundancyRules(processes, sink).checkShards(shards);
         PropertyRules.checkAgreement(processes, sink);
+        MachineRules.checkClocks(processes, sink);
+        MachineRules.checkPlacement(processes, sink);
         List<MergedCondition> conditions = subjects.entrySet().stream()
                 .map(entry -> new MergedCondition(entry.getKey(), List.copyOf(entry.getValue())))
                 .sorted(Comparator.comparing(merged -> merged.condition().getSeverity(), BY_SEVERITY.reversed()))

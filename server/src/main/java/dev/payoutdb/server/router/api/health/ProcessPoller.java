@@ -61,6 +61,7 @@ final class ProcessPoller {
                 .addAllConditions(environment.conditions().collect())
                 .putAllProperties(environment.conditions().getProperties())
                 .setVersion(Release.VERSION)
+                .setWallTimeMs(environment.loop().currentTimeMillis())
                 .setApiUrl(apiUrl)
                 .build();
         long sentAtMs = environment.loop().monotonicMillis();
@@ -101,14 +102,10 @@ final class ProcessPoller {
         long nowMs = environment.loop().monotonicMillis();
         HealthReport received = envelope.getHealthReport();
         HealthReport known = getPeer(name).report;
-        // A builder shares the map of the message that it was made from, so unchanged properties are not copied.
         HealthReport.Builder report = known != null && known.getPropertiesHash() == received.getPropertiesHash()
-                ? known.toBuilder()
-                        .clearConditions()
-                        .addAllConditions(received.getConditionsList())
-                        .setVersion(received.getVersion())
-                : received.toBuilder().clearRelayed();
-        storeReport(name, report.build(), nowMs);
+                ? known.toBuilder().clearConditions().clearMachineId().mergeFrom(received)
+                : received.toBuilder();
+        storeReport(name, report.clearRelayed().build(), nowMs);
         received.getRelayedList()
                 .forEach(relayed -> storeReport(relayed.getRouter(), relayed.getReport(), nowMs - relayed.getAgeMs()));
         Round round = currentRound;

@@ -138,7 +138,7 @@ final class ShardRules {
                 Severity.INFO,
                 ShardRules::isClosed,
                 "Declined, returned or cancelled, and not replaced: ",
-                "Replace those that are still due.");
+                "Reissue each, or write it off.");
     }
 
     private static boolean isClosed(Total total) {

@@ -154,6 +154,18 @@ class AssessmentTest {
     }
 
     @Test
+    void namesAWrongClockAndSitesThatShareAMachine() {
+        reports.get("primary").setWallTimeMs(600_000).setMachineId("first");
+        reports.get("replica").setMachineId("first");
+        reports.get("witness-east").setMachineId("second");
+        reports.get("witness-central").setMachineId("second");
+
+        assertThat(listConditions())
+                .containsExactly(
+                        "WARNING clock_differs primary", "WARNING shared_machine witness-east, witness-central");
+    }
+
+    @Test
     void sumsWhatIsOwedBeyond64Bits() {
         primary.addOwedTotalsBuilder()
                 .setState(PayoutState.PENDING)
