@@ -67,6 +67,10 @@ public enum Setting {
     READ_AHEAD_MIN_QUERIES(32, 0, Integer.MAX_VALUE),
     /** A gateway keeps the receipts of the batches within this many log positions of a shard's newest batch. */
     RECEIPT_RETENTION_POSITIONS(2_000_000, 0, Integer.MAX_VALUE),
+    /** The most payouts that one gateway has at the provider without an answer. A provider's failure can leave them uncertain. */
+    MAX_IN_FLIGHT_PAYOUTS(32_000, 1, 1_000_000),
+    /** How long after a refusal of a written request its keys are looked up. It must exceed the delay of the provider's receipts. */
+    REFUSAL_LOOKUP_DELAY_MS(1_000, 0, 3_600_000),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
     /**
