@@ -102,7 +102,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     public void start() {
-        new NodeLogRepair(context, nodeScope, logServer).start(this::startAsFollower);
+        new NodeLogRepair(context, nodeScope, logServer, this::stepDownUnlessFollower).start(this::startAsFollower);
     }
 
     private void startAsFollower() {
@@ -208,6 +208,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();
         });
+    }
+
+    private void stepDownUnlessFollower() {
+        if (!(role instanceof Follower)) {
+            stepDown();
+        }
     }
 
     private void stepDown() {

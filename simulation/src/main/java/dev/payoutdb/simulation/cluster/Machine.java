@@ -12,6 +12,7 @@ import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.coordinator.Coordinator;
 import dev.payoutdb.server.gateway.Gateway;
 import dev.payoutdb.server.node.Node;
+import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.witness.Witness;
 import dev.payoutdb.simulation.external.SimulatedEnsemble;
@@ -52,6 +53,7 @@ public final class Machine {
     private int diskGeneration;
 
     private boolean stopping;
+    private boolean damagedWhileRunning;
     private boolean restartPending;
     private Cancellable supervisorRestart = () -> {};
     private long lastUncleanStopNanos = -1;
@@ -160,6 +162,7 @@ public final class Machine {
         world.trace().write(Trace.Level.EVENTS, "*** start", spec.name());
         supervisorRestart.cancel();
         stopping = false;
+        damagedWhileRunning = false;
         loop = new SimulatedEventLoop(world, spec.name(), maxBlockingNanos, this::handleFailure);
         loop.runTask(this::startProcess);
     }
@@ -231,6 +234,7 @@ public final class Machine {
     /** Applies {@code damage} to the journal's files. A running process finds it when it reads or verifies them. */
     public void damageJournal(Consumer<SimulatedDisk> damage) {
         diskGeneration++;
+        damagedWhileRunning = isRunning();
         damage.accept(disk);
     }
 
@@ -335,6 +339,9 @@ public final class Machine {
             cutPower();
         } else if (storageFaults.consumeTriggered()) {
             world.trace().countPath("fault.storage-error");
+            terminate();
+        } else if (damagedWhileRunning && failure instanceof NodeLogRepair.RestartRequiredException) {
+            world.trace().countPath("fault.restart-for-damaged-log");
             terminate();
         } else {
             throw new Violation("process-exception", spec.name() + " threw " + failure, failure);

@@ -19,7 +19,8 @@ final class WitnessCapacityExperiment {
     private static final int SEGMENT_BYTES = 32 << 20;
 
     /** A claim, a payout with its body, a batch and an outcome, each in its own chunk. */
-    private static final List<LogChunk> PAYOUT_CHUNKS = List.of(createChunk(50, 0), createChunk(140, 130), createChunk(90, 0), createChunk(110, 0));
+    private static final List<LogChunk> PAYOUT_CHUNKS =
+            List.of(createChunk(50, 0), createChunk(140, 130), createChunk(90, 0), createChunk(110, 0));
 
     private WitnessCapacityExperiment() {}
 
@@ -40,7 +41,8 @@ final class WitnessCapacityExperiment {
             long position = 0;
             while (store.getSizeBytes() < sizeBytes) {
                 for (LogChunk template : PAYOUT_CHUNKS) {
-                    LogChunk chunk = template.toBuilder().setFirstPosition(++position).build();
+                    LogChunk chunk =
+                            template.toBuilder().setFirstPosition(++position).build();
                     for (int shard = 0; shard < shardCount; shard++) {
                         store.getLog(shard).append(chunk);
                     }
@@ -49,7 +51,11 @@ final class WitnessCapacityExperiment {
             }
             System.out.printf(
                     "filled payouts=%d chunks=%d bytes=%d index_entries=%d heap_mib=%d%n",
-                    position * shardCount / PAYOUT_CHUNKS.size(), position * shardCount, store.getSizeBytes(), store.getIndexEntryCount(), measureHeapMib());
+                    position * shardCount / PAYOUT_CHUNKS.size(),
+                    position * shardCount,
+                    store.getSizeBytes(),
+                    store.getIndexEntryCount(),
+                    measureHeapMib());
             return position;
         }
     }
@@ -62,11 +68,18 @@ final class WitnessCapacityExperiment {
             for (long position = 0; position < chunkCount; ) {
                 List<LogChunk> chunks = log.read(position, chunkCount, 1 << 20);
                 position += chunks.size();
-                checkState(Protos.getLastPosition(chunks.getLast()) == position, "A chunk before position=%s is missing", position);
+                checkState(
+                        Protos.getLastPosition(chunks.getLast()) == position,
+                        "A chunk before position=%s is missing",
+                        position);
             }
             System.out.printf(
                     "%s open_ms=%d read_one_shard_ms=%d index_entries=%d heap_mib=%d%n",
-                    label, (openedNanos - startNanos) / 1_000_000, (System.nanoTime() - openedNanos) / 1_000_000, store.getIndexEntryCount(), measureHeapMib());
+                    label,
+                    (openedNanos - startNanos) / 1_000_000,
+                    (System.nanoTime() - openedNanos) / 1_000_000,
+                    store.getIndexEntryCount(),
+                    measureHeapMib());
             loop.runUntilIdle();
         }
     }

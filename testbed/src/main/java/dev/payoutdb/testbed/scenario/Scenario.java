@@ -106,7 +106,8 @@ public final class Scenario implements AutoCloseable {
 
     /** Returns the stored payouts of {@code payroll}, and expects that none is missing. */
     public List<Payout> lookUpPayouts(Payroll payroll) {
-        List<Payout> payouts = client.lookUpPayouts(getKeys(payroll)).stream()
+        List<Payout> payouts = Lists.partition(getKeys(payroll), 10_000).stream()
+                .flatMap(keys -> client.lookUpPayouts(keys).stream())
                 .flatMap(Optional::stream)
                 .toList();
         checkExpectation(

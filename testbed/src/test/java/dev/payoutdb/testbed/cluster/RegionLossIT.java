@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
-import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.load.Payroll;
+import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,13 +39,17 @@ class RegionLossIT extends AbstractClusterTest {
 
         Ledger ledger = scenario.awaitSignedOffLedger(0, epoch);
         cluster.resumeReplication(ReplicationScope.ALL);
-        assertThat(ledger.getCount("recovered")).isEqualTo(SENT_COUNT + UNSENT_COUNT).isEqualTo(ledger.getEntryCount());
+        assertThat(ledger.getCount("recovered"))
+                .isEqualTo(SENT_COUNT + UNSENT_COUNT)
+                .isEqualTo(ledger.getEntryCount());
         scenario.awaitPaidOnce(unsent);
         assertPromisesKept();
     }
 
     private void flipBitInJournal(String key) throws IOException {
-        Path segment = new ClusterDirectory(directory).getDataDirectory(CENTRAL_WITNESS).resolve("store/log/journal-000000000001.log");
+        Path segment = new ClusterDirectory(directory)
+                .getDataDirectory(CENTRAL_WITNESS)
+                .resolve("store/log/journal-000000000001.log");
         byte[] content = Files.readAllBytes(segment);
         content[Bytes.indexOf(content, key.getBytes(UTF_8))] ^= 1;
         Files.write(segment, content);

@@ -38,6 +38,7 @@ public final class NodeLogRepair {
     private final Scope scope;
     private final LogServer logServer;
     private final ShardLog log;
+    private final Runnable stepDown;
 
     /** Null once the node has started. */
     private @Nullable Runnable startNode;
@@ -48,7 +49,9 @@ public final class NodeLogRepair {
     private boolean running;
     private int failedAttemptCount;
 
-    public NodeLogRepair(ShardContext context, Scope scope, LogServer logServer) {
+    /** {@code stepDown} makes the node a follower, the only role that does not depend on the uncommitted tail. */
+    public NodeLogRepair(ShardContext context, Scope scope, LogServer logServer, Runnable stepDown) {
+        this.stepDown = stepDown;
         this.context = context;
         this.scope = scope;
         this.logServer = logServer;
@@ -118,7 +121,10 @@ public final class NodeLogRepair {
 
     private void truncateBefore(DamagedRange range) {
         if (startNode == null) {
-            throw new RestartRequiredException(range);
+            if (range.afterPosition() < log.getCommittedPosition()) {
+                throw new RestartRequiredException(range);
+            }
+            stepDown.run();
         }
         LOG.warn(
                 "No peer has the damaged chunks after position={}, so the log is archived from there",
