@@ -30,6 +30,8 @@ final class StateTables {
     static final char LEDGER_PREFIX = 'l';
     static final char PAYOUT_PREFIX = 'p';
     static final char ACTION_PREFIX = 'x';
+    static final char POSITION_INDEX_PREFIX = 'i';
+    static final char CHANGE_INDEX_PREFIX = 'g';
 
     // Estimates of the heap that a changed row takes, with its key and without a body.
     private static final int ACCOUNT_BYTES = 200;
@@ -86,7 +88,7 @@ final class StateTables {
                         StateTables::encodeString,
                         StateTables::decodeString,
                         _ -> CLAIM_BYTES));
-        positions = new PositionIndex(store, 'i');
+        positions = new PositionIndex(store, POSITION_INDEX_PREFIX);
         ledgers = new PositionTable<>(
                 store, LEDGER_PREFIX, StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
         pending = new KeyIndex(new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString));
@@ -117,7 +119,7 @@ final class StateTables {
                 new PositionTable<>(store, FAILED_PREFIX, StateTables::encodeString, StateTables::decodeString));
         conflicts = new KeyIndex(
                 new PositionTable<>(store, CONFLICT_PREFIX, StateTables::encodeString, StateTables::decodeString));
-        changes = new ChangeIndex(positions, new PositionIndex(store, 'g'));
+        changes = new ChangeIndex(positions, new PositionIndex(store, CHANGE_INDEX_PREFIX));
         manifests = new ManifestTable(store, 'k', 'm');
         payRuns = new PayRunTable(store, 'r', 's');
         tables = Lists.newArrayList(
