@@ -36,11 +36,6 @@ public record Environment(
         return new Environment(processName, loop, replacement, random, topologySource, metrics, conditions);
     }
 
-    /** Returns this environment with {@code replacement} as its loop. */
-    public Environment withLoop(EventLoop replacement) {
-        return new Environment(processName, replacement, network, random, topologySource, metrics, conditions);
-    }
-
     public Topology getTopology() {
         return topologySource.get();
     }

@@ -42,7 +42,7 @@ public final class Messenger {
     }
 
     /** Sends {@code request}, and gives every reply from {@code peer} to {@code onReply} until cancelled. */
-    Cancellable subscribe(String peer, Envelope.Builder request, Consumer<Envelope> onReply) {
+    public Cancellable subscribe(String peer, Envelope.Builder request, Consumer<Envelope> onReply) {
         long requestId = nextRequestId++;
         subscriptions.put(requestId, new Subscription(peer, onReply));
         send(peer, request.setRequestId(requestId));

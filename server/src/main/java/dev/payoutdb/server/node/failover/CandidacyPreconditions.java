@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Conditions;
@@ -40,6 +41,11 @@ final class CandidacyPreconditions {
         if (!context.environment().network().isReachableByName()) {
             return Optional.of(
                     "no peer has reached it at the address that the peer's topology file gives for its name");
+        }
+        if (context.stateMachine().findDamage().isPresent()
+                && !plan.isForced()
+                && plan.cause() != PromotionCause.OPERATOR_FAILOVER) {
+            return Optional.of("its state is damaged and not yet repaired");
         }
         boolean startsNewCluster = !plan.isForced()
                 && context.getLog().getCommittedPosition() == 0

@@ -57,7 +57,8 @@ public final class LogFetcher {
         boolean hasCapacity = context.getLog().getCommittedPosition()
                         - context.getState().getApplied().getPosition()
                 < MAX_UNAPPLIED_POSITIONS;
-        Optional<String> source = hasCapacity && !snapshotLoader.isBusy() ? sourceSelector.get() : Optional.empty();
+        Optional<String> source =
+                hasCapacity && !snapshotLoader.blocksFetches() ? sourceSelector.get() : Optional.empty();
         if (source.isEmpty()) {
             nextFetch =
                     scope.schedule(hasCapacity ? context.getSetting(Setting.HEARTBEAT_INTERVAL_MS) : 10, this::fetch);
@@ -95,7 +96,7 @@ public final class LogFetcher {
     /** Uses any reply that continues the log, also a late one. */
     public void receive(String source, Envelope envelope) {
         FetchReply reply = envelope.getFetchReply();
-        if (snapshotLoader.isBusy() || !reply.getPrevious().equals(context.getCommitted())) {
+        if (snapshotLoader.blocksFetches() || !reply.getPrevious().equals(context.getCommitted())) {
             return;
         }
         boolean isLatest = envelope.getRequestId() == requestId;
@@ -109,6 +110,9 @@ public final class LogFetcher {
         }
         if (reply.getChunksCount() > 0) {
             madeProgress = true;
+            if (!context.stateMachine().isRepairing()) {
+                snapshotLoader.discardStagedRows();
+            }
             reply.getChunksList().forEach(this::storeChunk);
             context.stateMachine()
                     .commitThrough(Protos.getLastPosition(reply.getChunksList().getLast()));

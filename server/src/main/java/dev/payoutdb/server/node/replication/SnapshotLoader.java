@@ -2,63 +2,68 @@ package dev.payoutdb.server.node.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.LogPoint;
-import dev.payoutdb.core.proto.SnapshotPage;
-import dev.payoutdb.core.proto.SnapshotRead;
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.KeyValueStore;
-import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.ShardLog;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a follower's state with a copy of another node's. The old state may be the last in its region, so it stays in
- * use until the copy is complete and durable.
+ * Replaces a follower's old or damaged state with a copy of another node's. The state may be the last in its region, so
+ * it stays until the copy is complete and durable.
  */
-public final class SnapshotLoader {
+public final class SnapshotLoader implements SnapshotTransfer.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
-    private static final long PAGE_TIMEOUT_MS = 3_000;
-    private static final int MAX_ATTEMPTS_PER_PAGE = 4;
-    private static final int MAX_QUEUED_PAGES = 2;
 
     private final ShardContext context;
     private final Scope nodeScope;
     private final KeyValueStore store;
+    private final StoreTaskQueue storeTasks;
 
-    /** Store operations, which run one at a time and in order. The first is running. */
-    private final Deque<Runnable> storeTasks = new ArrayDeque<>();
+    private @Nullable SnapshotTransfer transfer;
+    private boolean installing;
 
-    /** Open while pages are read. */
-    private @Nullable Scope transfer;
-
-    private @Nullable Runnable deferredRequest;
+    /** An earlier process may have left staged rows. */
+    private boolean mayHaveStagedRows = true;
 
     public SnapshotLoader(ShardContext context, Scope nodeScope, KeyValueStore store) {
         this.context = context;
         this.nodeScope = nodeScope;
         this.store = store;
-        nodeScope.onClose(this::endTransfer);
+        storeTasks = new StoreTaskQueue(context.environment().loop(), nodeScope);
+        nodeScope.onClose(this::cancel);
+        context.environment().conditions().addSource(this::reportConditions);
     }
 
     boolean isBusy() {
-        return transfer != null || !storeTasks.isEmpty() || context.getState().isReloading();
+        return transfer != null || installing || !storeTasks.isEmpty();
+    }
+
+    /** A repair keeps the log current, because its own rows may be needed at the snapshot's position. */
+    boolean blocksFetches() {
+        return context.getState().isReloading()
+                || (transfer != null && !context.stateMachine().isRepairing());
+    }
+
+    public Optional<String> findSource() {
+        return Optional.ofNullable(transfer).map(SnapshotTransfer::getSource);
     }
 
     /** Archives the log and the state, which have records that a forced failover discarded, and leaves the node empty. */
     void archiveDivergedData() {
         LOG.info("Archiving the log and the state, which diverged at a forced failover");
+        cancel();
         ShardLog log = context.getLog();
         log.archiveAfter(log.getBase().getPosition());
-        runOnStore(store::discardStaged, () -> {});
+        discardStagedRows();
+        installing = true;
         // The log goes first, because it would otherwise be applied to the empty state after a crash.
         context.stateMachine().beginReload(() -> {
             log.reset(LogPoint.getDefaultInstance());
@@ -66,123 +71,91 @@ public final class SnapshotLoader {
         });
     }
 
-    void load(String source) {
-        LOG.info("Loading a snapshot from node={}", source);
-        runOnStore(store::discardStaged, () -> {});
-        transfer = context.createScope();
-        requestPage(
-                source,
-                SnapshotRead.newBuilder()
-                        .setSnapshotId(context.environment().createRandomId())
-                        .build(),
-                1);
+    /** Frees the disk space of interrupted transfers, unless one is running. */
+    void discardStagedRows() {
+        if (mayHaveStagedRows && transfer == null) {
+            mayHaveStagedRows = false;
+            storeTasks.addTask(store::discardStaged, () -> {});
+        }
     }
 
-    /** Gives up a load that is not complete yet. */
+    /** Starts a transfer from {@code source}, unless one is running. */
+    void load(String source) {
+        if (transfer == null) {
+            LOG.info("Loading a snapshot from node={}", source);
+            mayHaveStagedRows = true;
+            transfer = new SnapshotTransfer(context, store, storeTasks, source, this);
+            transfer.start();
+        }
+    }
+
+    /** Ends the transfer, and keeps its rows for the next one. */
     public void cancel() {
         if (transfer != null) {
-            endTransfer();
-            runOnStore(store::discardStaged, () -> {});
-        }
-    }
-
-    private void endTransfer() {
-        if (transfer != null) {
             transfer.close();
+            transfer = null;
         }
-        transfer = null;
-        deferredRequest = null;
     }
 
-    private void requestPage(String source, SnapshotRead read, int attempt) {
-        requireNonNull(transfer)
-                .request(
-                        source,
-                        context.createMessage().setSnapshotRead(read),
-                        PAGE_TIMEOUT_MS,
-                        reply -> receivePage(source, reply.getSnapshotPage()),
-                        () -> {
-                            if (attempt < MAX_ATTEMPTS_PER_PAGE) {
-                                requestPage(source, read, attempt + 1);
-                            } else {
-                                abandonLoad(source, "it does not answer");
-                            }
-                        });
-    }
-
-    private void receivePage(String source, SnapshotPage page) {
-        if (page.getExpired() || page.getLast()) {
-            abandonLoad(source, "the snapshot has expired or is empty");
-            return;
-        }
-        runOnStore(() -> store.writeStaged(toMutations(page)), () -> {});
-        ByteString lastKey = page.getKeysList().getLast();
-        // The header completes the copy. Asking for a further page would discard it if the source died now.
-        if (ShardState.isHeaderKey(lastKey.toByteArray())) {
-            completeLoad(source, ShardState.parseApplied(page.getValuesList().getLast()));
-            return;
-        }
-        SnapshotRead next = SnapshotRead.newBuilder()
-                .setSnapshotId(page.getSnapshotId())
-                .setStartKey(lastKey.concat(ByteString.copyFrom(new byte[] {0})))
-                .build();
-        deferredRequest = () -> requestPage(source, next, 1);
-        requestIfCapacity();
-    }
-
-    private void completeLoad(String source, LogPoint applied) {
-        ShardLog log = context.getLog();
+    @Override
+    public boolean canInstall(LogPoint applied) {
+        LogPoint committed = context.getCommitted();
         // The source may have restarted from an old disk since it asked for the load.
-        if (applied.getPosition() <= log.getCommittedPosition()
-                || applied.getEpoch() < context.getCommitted().getEpoch()) {
-            abandonLoad(
-                    source,
-                    "epoch=%d position=%d is not ahead of this node"
-                            .formatted(applied.getEpoch(), applied.getPosition()));
+        boolean isAhead = applied.getPosition() > committed.getPosition() && applied.getEpoch() >= committed.getEpoch();
+        return isAhead
+                || (context.stateMachine().isRepairing()
+                        && (isInLog(applied) || applied.getEpoch() > committed.getEpoch()));
+    }
+
+    private boolean isInLog(LogPoint point) {
+        return LogSummaries.contains(context.getLog().getSummary(), point);
+    }
+
+    @Override
+    public void onComplete(LogPoint applied) {
+        if (!canInstall(applied)) {
+            onFailed("this node has passed position=" + applied.getPosition());
             return;
         }
-        endTransfer();
-        log.archiveAfter(log.getCommittedPosition());
-        context.stateMachine().beginReload(() -> installStaged(false));
+        LOG.info(
+                "Installing the snapshot of position={}, after received_bytes={}",
+                applied.getPosition(),
+                requireNonNull(transfer).getReceivedBytes());
+        cancel();
+        // No primary has searched a damaged node for bodies, or compared its log with a forced failover's.
+        boolean isRepairing = context.stateMachine().isRepairing();
+        boolean archivesLog = isRepairing && !isInLog(applied);
+        boolean archivesState =
+                archivesLog || (isRepairing && context.getState().getHeader().getUnresolvedCount() > 0);
+        ShardLog log = context.getLog();
+        log.archiveAfter(archivesLog ? log.getBase().getPosition() : log.getCommittedPosition());
+        installing = true;
+        context.stateMachine().beginReload(() -> installStaged(archivesState));
     }
 
-    private void installStaged(boolean archive) {
-        runOnStore(() -> store.installStaged(archive), context.stateMachine()::finishReload);
-    }
-
-    private void requestIfCapacity() {
-        Runnable request = deferredRequest;
-        if (request != null && storeTasks.size() <= MAX_QUEUED_PAGES) {
-            deferredRequest = null;
-            request.run();
-        }
-    }
-
-    private void abandonLoad(String source, String reason) {
-        LOG.warn("Giving up the snapshot from node={}: {}", source, reason);
+    @Override
+    public void onFailed(String reason) {
+        LOG.warn("The snapshot from node={} is interrupted: {}", findSource().orElseThrow(), reason);
         cancel();
     }
 
-    private void runOnStore(Runnable work, Runnable onComplete) {
-        storeTasks.add(() -> context.environment().loop().executeBlocking(work, nodeScope.guard(() -> {
-            storeTasks.removeFirst();
-            if (!storeTasks.isEmpty()) {
-                storeTasks.getFirst().run();
-            }
-            onComplete.run();
-            requestIfCapacity();
-        })));
-        if (storeTasks.size() == 1) {
-            storeTasks.getFirst().run();
-        }
+    private void installStaged(boolean archive) {
+        storeTasks.addTask(() -> store.installStaged(archive), () -> {
+            installing = false;
+            mayHaveStagedRows = false;
+            context.stateMachine().finishReload();
+        });
     }
 
-    private static List<Mutation> toMutations(SnapshotPage page) {
-        List<Mutation> mutations = new ArrayList<>(page.getKeysCount());
-        for (int index = 0; index < page.getKeysCount(); index++) {
-            mutations.add(new Mutation(
-                    page.getKeys(index).toByteArray(), page.getValues(index).toByteArray()));
+    private void reportConditions(Conditions.Sink sink) {
+        if (transfer != null) {
+            sink.add(
+                    "snapshot_loading",
+                    Severity.WARNING,
+                    context.getName(),
+                    "It is loading a snapshot from %s, and has received %d bytes. Until that ends, it cannot be promoted."
+                            .formatted(transfer.getSource(), transfer.getReceivedBytes()),
+                    "Wait. If the count does not rise, check the network between the two nodes.");
         }
-        return mutations;
     }
 }

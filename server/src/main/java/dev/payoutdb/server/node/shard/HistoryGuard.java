@@ -6,7 +6,6 @@ import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.History;
-import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
@@ -14,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.protocol.DamageConditions;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,8 +32,6 @@ public final class HistoryGuard implements Network, StateListener {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
     private static final int WITNESS_QUORUM = 2;
     private static final long OBSERVATION_LIFETIME_MS = 5_000;
-    private static final String REMEDY =
-            "If its data directory is from another cluster or from before a restore, stop it, move the directory away, and start it empty.";
 
     private static final class Peer {
         final boolean isWitness;
@@ -101,6 +99,12 @@ public final class HistoryGuard implements Network, StateListener {
                 .map(ProcessSpec::name)
                 .filter(node -> !isKnownEmpty(node))
                 .toList();
+    }
+
+    /** Returns whether {@code node} has lately sent a message with a compatible history. */
+    public boolean hasRecentMessage(String node) {
+        Peer peer = peers.get(node);
+        return peer != null && isRecent(peer) && Histories.areCompatible(own, peer.history);
     }
 
     private boolean isKnownEmpty(String node) {
@@ -205,13 +209,8 @@ public final class HistoryGuard implements Network, StateListener {
     }
 
     private void reportForeign(Conditions.Sink sink, String process, History stored, History expected) {
-        sink.add(
-                "foreign_history",
-                Severity.WARNING,
-                process,
-                "Its data has history %s, but shard %d has history %s. It counts as absent, and keeps its files."
-                        .formatted(Histories.formatId(stored), shard, Histories.formatId(expected)),
-                REMEDY);
+        DamageConditions.reportForeign(
+                sink, process, Histories.formatId(stored), "shard " + shard, Histories.formatId(expected));
     }
 
     @Override

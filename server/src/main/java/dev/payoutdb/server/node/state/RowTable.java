@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.nio.charset.StandardCharsets;
@@ -58,6 +59,7 @@ final class RowTable<M, I> implements WriteBackTable {
     final class Load {
         private final List<String> keys = new ArrayList<>();
         private final List<Slot<I>> slots = new ArrayList<>();
+        private int readCount;
 
         /** Reads the rows on another thread, if there are any, and then runs {@code onLoaded} with those that exist. */
         void start(EventLoop loop, Consumer<List<I>> onLoaded) {
@@ -67,18 +69,24 @@ final class RowTable<M, I> implements WriteBackTable {
                 return;
             }
             loop.executeBlocking(() -> read(rows), () -> {
-                slots.forEach(slot -> slot.isLoaded = true);
+                slots.subList(0, readCount).forEach(slot -> slot.isLoaded = true);
                 onLoaded.accept(rows);
             });
         }
 
         private void read(List<I> rows) {
-            for (int index = 0; index < keys.size(); index++) {
-                I row = decodeRow(store.get(encodeKey(keys.get(index))));
-                if (row != null) {
-                    slots.get(index).row = row;
-                    rows.add(row);
+            try {
+                for (long byteCount = 0; readCount < keys.size() && byteCount < MAX_LOAD_BYTES; readCount++) {
+                    byte[] encoded = store.get(encodeKey(keys.get(readCount)));
+                    if (encoded != null) {
+                        I row = codec.decoder().apply(encoded);
+                        slots.get(readCount).row = row;
+                        rows.add(row);
+                        byteCount += encoded.length;
+                    }
                 }
+            } catch (DamagedStoreException _) {
+                // The remaining slots stay unloaded, so the event loop meets the damage if it needs that row.
             }
         }
 
@@ -91,6 +99,9 @@ final class RowTable<M, I> implements WriteBackTable {
     }
 
     private static final int SAMPLE_INTERVAL = 16;
+
+    /** The event loop reads the rest of a larger load itself. */
+    private static final int MAX_LOAD_BYTES = 2 << 20;
     /** The heap that a packed row takes beside its bytes: its index slots and the spare capacity. */
     private static final int PACKED_ROW_OVERHEAD_BYTES = 80;
 

@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.storage.kv.CachingKeyValueStore;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.ArrayList;
@@ -44,6 +45,9 @@ public final class ShardState implements StateView {
     private boolean reloading;
     private Configuration configuration = new Configuration(StoredConfiguration.getDefaultInstance());
 
+    /** Whether the store is damaged, so that a read could fail. */
+    boolean repairing;
+
     StateTables tables;
     LedgerBook ledgers;
     NavigableMap<Long, StoredBatch> openBatches;
@@ -64,6 +68,34 @@ public final class ShardState implements StateView {
     /** Returns whether {@code key} is that of the header, which sorts after every other row of the store. */
     public static boolean isHeaderKey(byte[] key) {
         return Arrays.equals(key, StateTables.HEADER_KEY);
+    }
+
+    /** Returns whether no row of the store can have {@code key} or a later one. */
+    public static boolean isAfterHeaderKey(ByteString key) {
+        return Arrays.compareUnsigned(key.toByteArray(), StateTables.HEADER_KEY) > 0;
+    }
+
+    /** Returns the serialized header of {@code snapshot}, unless it is empty or its header is unreadable. */
+    public static Optional<ByteString> findHeader(KeyValueStore.Snapshot snapshot) {
+        try {
+            return snapshot.scan(StateTables.HEADER_KEY, 1).stream()
+                    .findFirst()
+                    .map(row -> ByteString.copyFrom(row.value()));
+        } catch (DamagedStoreException _) {
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * Returns the last key up to {@code key} at which the rows of two nodes with equal headers can be joined. Each node
+     * divides a {@link PositionIndex} into pages of its own, so such a table must come from one node.
+     */
+    public static ByteString alignSpliceKey(ByteString key) {
+        return !key.isEmpty()
+                        && (key.byteAt(0) == StateTables.POSITION_INDEX_PREFIX
+                                || key.byteAt(0) == StateTables.CHANGE_INDEX_PREFIX)
+                ? key.substring(0, 1)
+                : key;
     }
 
     /** Returns the last applied record that the value of a header row names. */
@@ -129,7 +161,7 @@ public final class ShardState implements StateView {
 
     @Override
     public boolean isReadable() {
-        return !reloading && tables.header.getFirstBodilessPosition() == 0 && ledgers.areAllReconciled();
+        return !reloading && !repairing && tables.header.getFirstBodilessPosition() == 0 && ledgers.areAllReconciled();
     }
 
     @Override

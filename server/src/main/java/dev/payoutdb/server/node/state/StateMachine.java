@@ -2,8 +2,10 @@ package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.ShardLog;
@@ -46,6 +48,12 @@ public final class StateMachine {
     private boolean writing;
     private boolean stopped;
 
+    /** During a repair, the last position that is applied. */
+    private long applyLimit = Long.MAX_VALUE;
+
+    /** Why the log cannot be applied to the store, although the store shows no damage. */
+    private Optional<String> stateLoss = Optional.empty();
+
     public StateMachine(Environment environment, int shard, ShardLog log, KeyValueStore store) {
         this.environment = environment;
         this.store = store;
@@ -53,7 +61,61 @@ public final class StateMachine {
         state = new ShardState(store, environment.getTopology().getClusterId(), shard);
 
         lastWriteAtMs = environment.loop().monotonicMillis();
-        alignLog();
+        pipeline = createPipeline();
+        if (state.getApplied().getPosition() < log.getBase().getPosition()) {
+            // The log may hold a region's only copy of its records, so it stays until a snapshot continues into it.
+            stateLoss = Optional.of("the state ends at position=%d, and the journal starts after position=%d"
+                    .formatted(state.getApplied().getPosition(), log.getBase().getPosition()));
+            log.markCommitted(Math.max(log.getCommittedPosition(), log.getBase().getPosition()));
+            beginReload(() -> {});
+        } else {
+            alignLog();
+        }
+        if (findDamage().isPresent()) {
+            beginRepair();
+        }
+    }
+
+    /** Describes why the state must be replaced with a snapshot, if it must. */
+    public Optional<String> findDamage() {
+        return store.findDamage().or(() -> stateLoss);
+    }
+
+    /** Stops reads, and applies no further commits. Damage then suspends the state, and does not stop the process. */
+    public void beginRepair() {
+        if (!state.repairing) {
+            state.repairing = true;
+            applyLimit = log.getCommittedPosition();
+        }
+    }
+
+    public void endRepair() {
+        state.repairing = false;
+        applyLimit = Long.MAX_VALUE;
+    }
+
+    public boolean isRepairing() {
+        return state.repairing;
+    }
+
+    /** Lets a repairing state advance to {@code position} and no further. Returns false if it cannot stop there. */
+    public boolean raiseApplyLimit(long position) {
+        if (applyLimit > position || state.isReloading()) {
+            return false;
+        }
+        applyLimit = position;
+        commitThrough(0);
+        return true;
+    }
+
+    /** Returns whether the store has the rows that {@code header} describes. */
+    public boolean hasWritten(StateHeader header) {
+        return !writing
+                && writtenPosition == header.getApplied().getPosition()
+                && state.tables
+                        .header
+                        .build()
+                        .equals(header.toBuilder().clearOwedTotals().build());
     }
 
     /** Makes the log continue the state. After a crash, either may be the older one. */
@@ -86,8 +148,8 @@ public final class StateMachine {
         return new ApplyPipeline(
                 environment,
                 state,
-                (afterPosition, maxBytes) -> afterPosition < log.getCommittedPosition()
-                        ? log.read(afterPosition, log.getCommittedPosition(), maxBytes)
+                (afterPosition, maxBytes) -> afterPosition < getApplyEndPosition()
+                        ? log.read(afterPosition, getApplyEndPosition(), maxBytes)
                         : List.of(),
                 () -> commitThrough(0));
     }
@@ -118,8 +180,14 @@ public final class StateMachine {
         }
         // Listeners may commit more, and must not re-enter this method.
         applyScheduled = true;
-        if (!adoptSpeculation()) {
-            pipeline.applySlice();
+        try {
+            if (!adoptSpeculation()) {
+                pipeline.applySlice();
+            }
+        } catch (DamagedStoreException e) {
+            applyScheduled = false;
+            suspendAfterDamage(e);
+            return;
         }
         if (state.isReadable()) {
             gapSpilled = false;
@@ -191,7 +259,19 @@ public final class StateMachine {
     }
 
     private boolean hasBacklog() {
-        return state.getApplied().getPosition() < log.getCommittedPosition();
+        return state.getApplied().getPosition() < getApplyEndPosition();
+    }
+
+    private long getApplyEndPosition() {
+        return Math.min(log.getCommittedPosition(), applyLimit);
+    }
+
+    /** Abandons the rows in memory, which {@code error} has left incomplete. Outside a repair, requests may depend on them. */
+    private void suspendAfterDamage(DamagedStoreException error) {
+        if (!state.repairing) {
+            throw error;
+        }
+        beginReload(() -> {});
     }
 
     private boolean isGenerationFull() {
@@ -201,6 +281,9 @@ public final class StateMachine {
 
     /** Writes the changed rows if they are old enough. During a reconciliation they are about to change again. */
     public void writeIfDue() {
+        if (state.repairing && state.getApplied().getPosition() > writtenPosition) {
+            writeGeneration();
+        }
         if (!state.isReadable()) {
             lastWriteAtMs = environment.loop().monotonicMillis();
             return;
@@ -228,14 +311,20 @@ public final class StateMachine {
         boolean flush = flushedPosition < requiredFlushPosition
                 || position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
         Iterable<Mutation> generation = state.freezeGeneration();
+        List<DamagedStoreException> failures = new ArrayList<>(1);
         Runnable write = () -> {
-            store.write(generation);
-            if (flush) {
-                store.flush();
+            try {
+                store.write(generation);
+                if (flush) {
+                    store.flush();
+                }
+                afterWrite.run();
+            } catch (DamagedStoreException e) {
+                failures.add(e);
             }
-            afterWrite.run();
         };
         environment.loop().executeBlocking(write, () -> {
+            failures.forEach(this::suspendAfterDamage);
             // A small generation stays as a cache of the rows that are most likely to be read and changed.
             if (isLarge) {
                 state.tables.dropFrozenGeneration();
@@ -293,6 +382,8 @@ public final class StateMachine {
 
     /** Continues from the rows of the store, which the caller has flushed. */
     public void finishReload() {
+        endRepair();
+        stateLoss = Optional.empty();
         state.finishReload();
         alignLog();
         List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
