@@ -33,8 +33,13 @@ final class Follower implements NodeRole {
         this.context = context;
         this.scope = scope;
         this.isBehindEvidence = isBehindEvidence;
-        fetcher = new LogFetcher(context, scope, snapshotLoader, this::selectSource);
+        fetcher = new LogFetcher(
+                context,
+                scope,
+                snapshotLoader,
+                () -> snapshotLoader.findSource().or(this::selectSource));
         scope.onClose(snapshotLoader::cancel);
+        scope.onClose(context.stateMachine()::endRepair);
     }
 
     void start() {
@@ -102,7 +107,11 @@ final class Follower implements NodeRole {
         }
     }
 
+    /** A node with a damaged state stays silent, so that it is not the standby and its position permits no trimming. */
     private void sendReport() {
+        if (context.stateMachine().isRepairing()) {
+            return;
+        }
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
