@@ -1,0 +1,46 @@
+# What the witnesses keep
+
+## Problem
+
+Up to 0.3.0, only the witness in the primary's site got a payout's body. After that region's loss the ledger named every
+payout, but those that had not reached the bank had no destination. They waited for a client to submit them again, which
+a client that has an acknowledgement never does.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Bodies only in the primary's site | Kept as `remote_bodies_enabled=false` |
+| Bodies to the two nearest witnesses | Not built. The far witness must get them whenever a near one is slow, which keeps the timeout and the resend. The standby would read the gap across a site boundary. |
+| Bodies to all three, and a commit on any two | The default. A commit already waits for a witness in another site, so there is no further round trip. |
+
+## Measurements
+
+Commit 5eb0dfb (0.3.0) against 7c0af03, alternately, three times each, on an otherwise idle machine with 32 cores and simulated site latency.
+7c0af03 also has the other changes of 0.4.0 up to that point, so no difference can be attributed to the contents alone.
+[Performance](../docs/performance.md#witness-contents) has the commands.
+
+| | 0.3.0 | Whole records | Evidence only |
+|---|---|---|---|
+| Acknowledgement p50, ms | 33.5, 33.8, 33.3 | 33.5, 34.0, 33.0 | not measured |
+| Acknowledgement p99, ms | 43.5, 43.0, 40.4 | 42.5, 46.8, 39.2 | not measured |
+| CPU seconds of the three witnesses | 9.9, 10.2, 9.3 | 9.8, 10.6, 8.9 | not measured |
+| Region's death to paying again, ms | 3,061, 3,086, 3,057 | 2,753, 2,796, 2,801 | 3,246, 3,147, 3,214 |
+| Seal to sign-off, ms | 1,237, 1,335, 1,287 | 948, 967, 916 | 1,440, 1,333, 1,385 |
+| `reconstructed` | 48,190, 45,374, 47,256 | 0 | 44,507, 44,284, 42,244 |
+| `unresolved` | 2,249, 5,154, 3,182 | 0 | 6,372, 6,122, 8,255 |
+
+Whole records cost no measurable latency, and recover faster, because the standby reads the bodies from the witness in its own site.
+Evidence-only mode misses its goal of being no slower than 0.3.0: its median is 5% later, with fewer entries to reconstruct. The
+cause was not profiled.
+
+## Decisions
+
+- **The commit rule needs no new acknowledgement.** The primary remembers the end of the last chunk that it appended as a whole record, and
+  never strips a chunk up to there. A matched position then implies the bodies. Testing the setting at each send is wrong: a chunk that is resent
+  after the setting was turned off would commit with its body in one site.
+- **A refill copies bodies too.** Otherwise, replacing two witnesses in turn would leave the bodies in one site again.
+- **The candidate still copies the gap without bodies.** A chunk without bodies is what ends its replay point. With bodies, a candidate that restarted before
+  its epoch start would count the gap as replicated, and sign off an empty ledger. The price is a short window: a witness that the new primary
+  refills during the reconciliation gets no bodies of the gap. The simulation requires every acknowledged entry to be `recovered`, and 2,000 seeds
+  did not hit that window. A durable replay point would close it.
