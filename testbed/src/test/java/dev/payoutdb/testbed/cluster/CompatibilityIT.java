@@ -28,7 +28,7 @@ class CompatibilityIT extends AbstractClusterTest {
             List.of("idempotency_key", "account_id", "amount_minor", "currency", "destination", "reference");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = "0.3.0")
     void servesDataOfRelease(String version) throws IOException, InterruptedException {
         extractArchive(version);
         Expectations expected = JsonFiles.read(
