@@ -8,7 +8,9 @@ import dev.payoutdb.simulation.audit.FinalAudit;
 import dev.payoutdb.simulation.audit.ShardListing;
 import dev.payoutdb.simulation.audit.WholeRecordAudit;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SimulatedBank;
@@ -26,6 +28,7 @@ import dev.payoutdb.simulation.workload.Clients;
 import dev.payoutdb.simulation.workload.Operator;
 import dev.payoutdb.simulation.workload.OperatorRoutine;
 import dev.payoutdb.simulation.workload.RandomWorkload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +63,11 @@ public final class Simulation {
         /** At the end, one site is destroyed for good under load. */
         SITE_LOSS,
         /** All witnesses are in east. East is lost, and an operator forces a failover. */
-        FORCED_FAILOVER;
+        FORCED_FAILOVER,
+        /** Every disk is lost, and the cluster is restored from backups that its shards took at different times. */
+        RESTORE,
+        /** Every disk is replaced by a cold copy, and nobody tells the cluster. */
+        UNDECLARED_RESTORE;
 
         public static Mode forSeed(long seed) {
             return switch (Math.floorMod(seed, 10)) {
@@ -136,6 +143,10 @@ public final class Simulation {
             destroySite();
         } else if (mode == Mode.FORCED_FAILOVER) {
             forceFailover();
+        } else if (mode == Mode.RESTORE) {
+            restoreBackups();
+        } else if (mode == Mode.UNDECLARED_RESTORE) {
+            restoreColdCopy();
         }
         workload.stop();
         routine.setResolving(false);
@@ -163,11 +174,7 @@ public final class Simulation {
 
     /** Lets the cluster regain full redundancy, and then builds up a gap under traffic. Returns the stall. */
     private PacketFilter prepareGap() {
-        workload.stop();
-        routine.setResolving(false);
-        audit.verifyShardsPay();
-        audit.verifyConvergence();
-        workload.start();
+        regainRedundancy();
         boolean stallsAll = random.nextBoolean();
         PacketFilter stall = cluster.getNetwork()
                 .dropPackets(packet -> packet.isReplication()
@@ -175,6 +182,64 @@ public final class Simulation {
                                 || cluster.getMachine(packet.destination()).getSite() == Site.WEST));
         cluster.runFor(random.drawLogUniform(50, 3_000));
         return stall;
+    }
+
+    private void regainRedundancy() {
+        workload.stop();
+        routine.setResolving(false);
+        audit.verifyShardsPay();
+        audit.verifyConvergence();
+        workload.start();
+    }
+
+    private void restoreBackups() {
+        regainRedundancy();
+        List<ShardBackup> backups = new ArrayList<>();
+        for (int shard : cluster.getShards()) {
+            cluster.runFor(random.nextLong(1_000));
+            backups.add(ShardBackup.create(random.drawElement(cluster.getNodes(shard))));
+        }
+        runLostHistory();
+        ShardBackup.restoreCluster(cluster, backups);
+        faults.getBudget().recordLoss(cluster.getMachines());
+        cluster.healAll();
+        cluster.runUntil(
+                "every shard starts a restore epoch",
+                STEP_TIMEOUT_MS,
+                () -> cluster.getShards().stream()
+                        .allMatch(shard -> findForcedLedger(shard).isPresent()));
+        runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));
+        confirmFences();
+    }
+
+    private void restoreColdCopy() {
+        regainRedundancy();
+        cluster.runFor(random.nextLong(1_000));
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        cluster.healAll();
+        // A shard that has sent nothing since the copy has no evidence of the restore.
+        audit.verifyShardsPay();
+        runLostHistory();
+        workload.stop();
+        image.restoreDisks();
+        cluster.healAll();
+        runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));
+        cluster.runUntil(
+                "every shard detects the restore",
+                STEP_TIMEOUT_MS,
+                () -> cluster.getShards().stream()
+                        .allMatch(shard -> findForcedLedger(shard).isPresent()));
+        workload.start();
+        confirmFences();
+        cluster.runFor(random.nextLong(MIN_FAULT_PHASE_MS));
+    }
+
+    private void runLostHistory() {
+        for (int count = random.nextInt(3); count > 0; count--) {
+            operator.switchOver(random.drawElement(cluster.getShards()), "");
+            cluster.runFor(random.nextLong(2_000));
+        }
+        cluster.runFor(random.drawLogUniform(50, 3_000));
     }
 
     private void destroySite() {

@@ -67,7 +67,9 @@ final class PayoutAudit {
             boolean isLostWithoutTrace = cluster.getBank().isReceiptInvalid(key)
                     && cluster.getMonitor().isDiscarded(key);
             verify(
-                    cluster.getMonitor().findPayout(key) != null || isLostWithoutTrace,
+                    cluster.getMonitor().findPayout(key) != null
+                            || isLostWithoutTrace
+                            || cluster.getBank().isForeign(key),
                     "receipt-without-payout",
                     "key=%s",
                     key);
@@ -149,6 +151,12 @@ final class PayoutAudit {
                     "receipt-not-recorded",
                     "The bank has receipt=%s for %s",
                     receipt.getReceiptId(),
+                    payout);
+        } else if (cluster.getBank().isForeign(key)) {
+            verify(
+                    payout.getState() == PayoutState.UNCERTAIN && payout.getConflictingReceiptsCount() > 0,
+                    "foreign-receipt-hidden",
+                    "%s",
                     payout);
         } else {
             throw new Violation("other-payout-paid", payout.toString());

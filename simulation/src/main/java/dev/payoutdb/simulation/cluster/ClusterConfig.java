@@ -69,7 +69,7 @@ public final class ClusterConfig {
         if (random.drawChance(0.3)) {
             config.set(Setting.NODE_MAX_LAG_POSITIONS, random.drawLogUniform(1, 300) - 1);
         }
-        return config;
+        return config.set(Setting.RECEIPT_LOG_INTERVAL_MS, random.drawLogUniform(300, 10_000));
     }
 
     public ClusterConfig set(Setting setting, long value) {

@@ -29,6 +29,7 @@ public final class SimulatedBank {
     private final double declineProbability;
     private final List<Arrival> arrivals = new ArrayList<>();
     private final Map<String, Arrival> arrivalsByKey = new HashMap<>();
+    private final Set<String> foreignKeys = new HashSet<>();
     private final Set<String> lostKeys = new HashSet<>();
     private final Set<String> invalidReceiptKeys = new HashSet<>();
     private final Set<String> unreadableKeys = new HashSet<>();
@@ -61,6 +62,17 @@ public final class SimulatedBank {
     /** Shows {@code observer} the gateway and each payout of a request, when its first byte is written. */
     public void addSendObserver(BiConsumer<String, PayoutRequest> observer) {
         sendObservers.add(observer);
+    }
+
+    /** Logs a payment that another system has sent. */
+    public void addForeignReceipt(PayoutRequest payout) {
+        world.trace().recordEvent("fault.foreign-receipt", payout.getIdempotencyKey());
+        foreignKeys.add(payout.getIdempotencyKey());
+        logArrival(payout);
+    }
+
+    public boolean isForeign(String idempotencyKey) {
+        return foreignKeys.contains(idempotencyKey);
     }
 
     public void setFaults(BankFaults faults) {
@@ -191,6 +203,7 @@ public final class SimulatedBank {
     }
 
     BankProvider.ReadResult readPage(String cursor) {
+        world.trace().countPath("bank.log-page");
         int index = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
         List<Receipt> receipts = new ArrayList<>();
         while (receipts.size() < pageSize && isVisibleAt(index)) {

@@ -1,6 +1,7 @@
 package dev.payoutdb.simulation.history;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
@@ -56,6 +57,8 @@ public final class KnownChunk {
     }
 
     boolean startsForcedEpoch() {
-        return records.getFirst().getEpochStart().getCause() == PromotionCause.FORCED_FAILOVER;
+        EpochStart start = records.getFirst().getEpochStart();
+        return start.getCause() == PromotionCause.FORCED_FAILOVER
+                || start.getRestore().hasBackup();
     }
 }

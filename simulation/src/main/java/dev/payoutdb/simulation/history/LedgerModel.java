@@ -54,9 +54,7 @@ public final class LedgerModel {
     public boolean isReadyForSignOff() {
         return steps.contains(LedgerUpdate.Step.PROMOTED)
                 && steps.contains(LedgerUpdate.Step.RECONCILED)
-                && (getStart().getAssumption() == SealAssumption.NO_ASSUMPTION
-                        || superseded
-                        || steps.contains(LedgerUpdate.Step.RECEIPTS_READ))
+                && !hasOpenAssumption()
                 && (!isForced()
                         || (fenceConfirmed
                                 && steps.contains(LedgerUpdate.Step.RECEIPTS_READ)
@@ -93,6 +91,17 @@ public final class LedgerModel {
     public boolean isForced() {
         return getStart().getCause() == PromotionCause.FORCED_FAILOVER
                 || getStart().getCause() == PromotionCause.RESTORE;
+    }
+
+    boolean isAssumptionSuperseded() {
+        return superseded && getStart().getAssumption() != SealAssumption.NO_ASSUMPTION;
+    }
+
+    /** Returns whether the epoch start's assumption still waits for the bank's log. */
+    public boolean hasOpenAssumption() {
+        return getStart().getAssumption() != SealAssumption.NO_ASSUMPTION
+                && !superseded
+                && !steps.contains(LedgerUpdate.Step.RECEIPTS_READ);
     }
 
     /** Returns whether only an operator may sign this ledger off, under either policy. */

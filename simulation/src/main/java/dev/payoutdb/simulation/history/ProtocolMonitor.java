@@ -81,6 +81,17 @@ public final class ProtocolMonitor {
         return histories.stream().anyMatch(history -> history.isDiscarded(idempotencyKey));
     }
 
+    /** Registers that every disk of {@code shard} is back at {@code timeNanos}, when {@code position} was committed. */
+    public void rollBack(int shard, long position, long timeNanos) {
+        getHistory(shard).rollBack(position, timeNanos);
+        forgetWitnesses(shard);
+    }
+
+    /** Releases the witnesses of {@code shard} from their earlier replies, because a restore has replaced all their disks. */
+    public void forgetWitnesses(int shard) {
+        witnessReplies.set(shard, new WitnessReplies());
+    }
+
     public long getFirstPullNanos(long gatewayIncarnation) {
         return requireNonNull(firstPullNanosByIncarnation.get(gatewayIncarnation), "The incarnation has never pulled");
     }

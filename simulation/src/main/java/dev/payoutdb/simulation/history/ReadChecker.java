@@ -75,7 +75,14 @@ public final class ReadChecker {
         requireNonNull(payout).changePositions.add(shown.getVersion());
         StoredPayout visible = keepVisibleFields(shown);
         StoredPayout earlier = shownPayouts.putIfAbsent(new PayoutVersion(key, getVersion(shown)), visible);
-        verify(earlier == null || earlier.equals(visible), "version-reused", "Shown %s and %s", earlier, visible);
+        verify(
+                earlier == null
+                        || earlier.equals(visible)
+                        || monitor.getHistory(shard).isRolledBack(getVersion(shown)),
+                "version-reused",
+                "Shown %s and %s",
+                earlier,
+                visible);
     }
 
     /** Checks the answer to a read of {@code idempotencyKey}. {@code shown} is null for "not found". */
@@ -150,10 +157,12 @@ public final class ReadChecker {
         }
     }
 
-    /** Returns whether a forced failover has discarded a record that {@code token} names. */
+    /** Returns whether a forced failover or a restore has discarded a record that {@code token} names. */
     public boolean isLost(SessionToken token) {
         return IntStream.range(0, shardMap.shardCount())
-                .anyMatch(shard -> token.getPoints(shard).stream().anyMatch(monitor.getHistory(shard)::isDiscarded));
+                .anyMatch(shard -> token.getPoints(shard).stream()
+                        .anyMatch(point -> monitor.getHistory(shard).isDiscarded(point)
+                                || monitor.getHistory(shard).isRolledBack(point)));
     }
 
     /** Returns false if a forced failover has discarded {@code version} while its reply was on the way. */

@@ -33,6 +33,7 @@ public final class ShardHistory {
     private final Map<Long, NavigableMap<Long, KnownChunk>> chunksByEpoch = new HashMap<>();
     private final List<CommittedRecord> committed = new ArrayList<>();
     private final Set<LogPoint> discardedPoints = new HashSet<>();
+    private final Set<LogPoint> rolledBackPoints = new HashSet<>();
     private final Set<String> discardedKeys = new HashSet<>();
     private final List<Consumer<CommittedRecord>> commitObservers = new ArrayList<>();
     private LogModel model;
@@ -155,7 +156,7 @@ public final class ShardHistory {
                     point,
                     shard,
                     forkPoint);
-            discardAfter(forkPoint.getPosition());
+            discardAfter(forkPoint.getPosition(), discardedPoints);
         }
         chain.forEach(chunk -> chunk.getRecords().forEach(content -> appendCommitted(chunk, content)));
         return true;
@@ -171,11 +172,27 @@ public final class ShardHistory {
         commitObservers.forEach(observer -> observer.accept(record));
     }
 
-    private void discardAfter(long position) {
+    /** Forgets all that happened after {@code timeNanos}, when {@code position} was committed. Its epochs may be used again. */
+    void rollBack(long position, long timeNanos) {
+        discardAfter(position, rolledBackPoints);
+        chunksByEpoch
+                .values()
+                .forEach(chunks -> chunks.values().removeIf(chunk -> chunk.getCreatedAtNanos() > timeNanos));
+        chunksByEpoch.values().removeIf(Map::isEmpty);
+    }
+
+    /** Returns whether an undeclared restore lost {@code point}, or may have used its epoch twice. */
+    public boolean isRolledBack(LogPoint point) {
+        LedgerModel ledger = model.getLedgers().get(point.getEpoch());
+        return rolledBackPoints.contains(point)
+                || (!rolledBackPoints.isEmpty() && ledger != null && ledger.isAssumptionSuperseded());
+    }
+
+    private void discardAfter(long position, Set<LogPoint> removedPoints) {
         List<CommittedRecord> tail = committed.subList(Math.toIntExact(position), committed.size());
         world.trace().recordEvent("forced.records-discarded", shard, position, tail.size());
         for (CommittedRecord record : tail) {
-            discardedPoints.add(Protos.createPoint(record.getEpoch(), record.position()));
+            removedPoints.add(Protos.createPoint(record.getEpoch(), record.position()));
             if (record.content().hasPayout()) {
                 discardedKeys.add(record.content().getPayout().getIdempotencyKey());
             }

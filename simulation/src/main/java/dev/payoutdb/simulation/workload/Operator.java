@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.LedgerListing;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.OtherSystems;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionRequest;
@@ -44,6 +45,17 @@ public final class Operator {
 
     public void signOff(int shard, long ledgerEpoch) {
         sendAction(shard, OperatorAction.newBuilder().setSignOffLedgerEpoch(ledgerEpoch));
+    }
+
+    public void acceptReceipts(int shard, long throughSequence) {
+        sendAction(shard, OperatorAction.newBuilder().setAcceptReceiptsThroughSequence(throughSequence));
+    }
+
+    public void declareOtherSystems(int shard, List<String> keyPrefixes) {
+        sendAction(
+                shard,
+                OperatorAction.newBuilder()
+                        .setDeclareOtherSystems(OtherSystems.newBuilder().addAllKeyPrefixes(keyPrefixes)));
     }
 
     public void confirmFence(int shard, long ledgerEpoch) {

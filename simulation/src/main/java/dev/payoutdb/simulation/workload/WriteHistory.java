@@ -9,6 +9,7 @@ import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.RouterError;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.history.PayoutModel;
 import dev.payoutdb.simulation.history.ProtocolMonitor;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Set;
 /** Every write that a client has sent, and its answer. It checks both the answers and the log against that. */
 public final class WriteHistory {
     private final ProtocolMonitor monitor;
+    private final SimulatedBank bank;
     private final Map<String, List<Attempt>> attemptsByKey = new LinkedHashMap<>();
     private final Map<String, PayoutRequest> acknowledgedRequests = new LinkedHashMap<>();
     private final Set<String> createdKeys = new HashSet<>();
@@ -39,6 +41,7 @@ public final class WriteHistory {
 
     public WriteHistory(SimulatedCluster cluster) {
         monitor = cluster.getMonitor();
+        bank = cluster.getBank();
         for (int shard : cluster.getShards()) {
             monitor.getHistory(shard).addCommitObserver(record -> {
                 if (record.content().hasPayout()) {
@@ -92,7 +95,8 @@ public final class WriteHistory {
         attempt.reportedNotCommitted = !error.outcomeUnknown();
         if (error.code() == ErrorCode.IDEMPOTENCY_CONFLICT) {
             verify(
-                    getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request)),
+                    getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request))
+                            || bank.isForeign(key),
                     "false-conflict",
                     "key=%s conflicts although only one request has used it",
                     key);

@@ -74,6 +74,15 @@ abstract class Scenario {
 
     /** Starts a cluster, and waits until it serves with full redundancy. */
     void start(long seed, ClusterConfig config) {
+        createCluster(seed, config);
+        cluster.healAll();
+        cluster.getShards()
+                .forEach(shard -> runUntil("the new cluster serves", cluster.getModel(shard)::areLedgersSignedOff));
+        cluster.runFor(1_000);
+    }
+
+    /** Creates a cluster whose processes have not started yet. */
+    void createCluster(long seed, ClusterConfig config) {
         Trace.Level level = Trace.Level.valueOf(System.getProperty("simulation.trace", "OFF"));
         cluster = new SimulatedCluster(World.create(seed, level, System.out::println), config);
         network = cluster.getNetwork();
@@ -84,10 +93,6 @@ abstract class Scenario {
         standby = getMachine("node-0-1");
         eastReplica = getMachine("node-0-2");
         westReplica = getMachine("node-0-4");
-        cluster.healAll();
-        cluster.getShards()
-                .forEach(shard -> runUntil("the new cluster serves", cluster.getModel(shard)::areLedgersSignedOff));
-        cluster.runFor(1_000);
     }
 
     @AfterEach

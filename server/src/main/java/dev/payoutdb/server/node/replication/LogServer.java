@@ -15,7 +15,6 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.StateListener;
-import dev.payoutdb.server.node.state.TokenCheck;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
 import dev.payoutdb.storage.log.ShardLog;
@@ -82,7 +81,9 @@ public final class LogServer implements StateListener {
         ShardLog log = context.getLog();
         long committedPosition = log.getCommittedPosition();
         boolean isExpired = context.getMonotonicMs() - held.receivedAtMs() >= FETCH_HOLD_MS;
-        boolean isDiverged = context.getState().checkToken(previous) instanceof TokenCheck.Lost;
+        boolean isDiverged = context.getState()
+                .getLedgers()
+                .isDiscarded(previous, context.getState().getApplied());
         FetchReply.Builder reply =
                 FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
         boolean isTrimmed = previous.getPosition() < log.getBase().getPosition()
