@@ -24,6 +24,7 @@ import dev.payoutdb.server.node.replication.LogServer;
 import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
+import dev.payoutdb.server.node.replication.StateRepair;
 import dev.payoutdb.server.node.shard.HistoryGuard;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
@@ -54,6 +55,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final LogServer logServer;
     private final SnapshotServer snapshotServer;
     private final SnapshotLoader snapshotLoader;
+    private final StateRepair stateRepair;
     private final ReadService reads;
     private final FailureDetector detector;
     private final SourcePrefetch sourcePrefetch = new SourcePrefetch();
@@ -95,6 +97,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 () -> role instanceof Primary primary && primary.holdsFetches());
         snapshotServer = new SnapshotServer(context, store);
         snapshotLoader = new SnapshotLoader(context, nodeScope, store);
+        stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);
         detector = new FailureDetector(context, nodeScope, this);
         statusPublisher = new StatusPublisher(context, this::getStatus);
@@ -141,6 +144,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.stateMachine().writeIfDue();
         logServer.answerFetches();
         snapshotServer.closeIdleSessions();
+        if (role instanceof Follower) {
+            stateRepair.repairIfDamaged();
+        } else if (role instanceof Primary primary && primary.isActive()) {
+            stateRepair.switchOverIfDamaged(primary::switchOver);
+        }
         pauseObserver.observeState();
         if (!(role instanceof Primary primary) || primary.countFencedWitnesses() == 0) {
             lastUnfencedAtMs = context.getMonotonicMs();
@@ -239,7 +247,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
         }
         switch (envelope.getMessageCase()) {
             case READ_REQUEST, FRESHNESS_PROBE, FRESHNESS_REPLY -> reads.receive(peer, envelope);
-            case FETCH -> logServer.receiveFetch(peer, envelope);
+            case FETCH -> {
+                snapshotServer.observeFetch(peer, envelope.getFetch());
+                logServer.receiveFetch(peer, envelope);
+            }
             case FETCH_REPLY ->
                 findFollower().ifPresent(follower -> follower.getFetcher().receive(peer, envelope));
             case CHUNK_READ -> logServer.receiveChunkRead(peer, envelope);
