@@ -590,6 +590,37 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Promotion'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/shards/{shard}/configuration/confirm:
+    post:
+      operationId: confirmConfiguration
+      tags: [operations]
+      summary: Confirm a topology value after a forced failover or a restore
+      description: >-
+        Lets the value in the witnesses' topology files replace the one in force. The condition
+        `configuration_unconfirmed` names the field and the value. Omit `value` to confirm a field's removal.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason, field]
+              properties: {reason: {type: string}, field: {type: string}, value: {type: string}}
+      responses:
+        '200':
+          description: Committed. The value comes into force within a few seconds.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard, field, value]
+                properties: {shard: {type: integer}, field: {type: string}, value: {type: string}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/shards/{shard}/outbox/pause:
     post:
       operationId: pauseOutbox
@@ -1729,7 +1760,10 @@ components:
         action:
           type: string
           enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
-                 settle_conflict, cancel, cancel_pay_run, write_off]
+                 settle_conflict, cancel, cancel_pay_run, write_off,
+                 confirm_configuration]
+        field: {type: string}
+        value: {type: string}
         actor: {type: string}
         reason: {type: string}
         ledger_id: {type: string}

@@ -14,7 +14,9 @@ import dev.payoutdb.cli.deployment.FormatCommand;
 import dev.payoutdb.cli.deployment.InitCommand;
 import dev.payoutdb.cli.deployment.ProcessCommand;
 import dev.payoutdb.cli.deployment.RevokeCommand;
+import dev.payoutdb.cli.deployment.RotateAuthorityCommand;
 import dev.payoutdb.cli.operator.ActionsCommand;
+import dev.payoutdb.cli.operator.ConfigurationCommand;
 import dev.payoutdb.cli.operator.LedgerCommand;
 import dev.payoutdb.cli.operator.OutboxCommand;
 import dev.payoutdb.cli.operator.PayoutCommand;
@@ -61,6 +63,7 @@ public final class PayoutdbCommand {
             UncertainCommand.class,
             PayoutCommand.class,
             OutboxCommand.class,
+            ConfigurationCommand.class,
             PromotionCommand.FailoverCommand.class,
             PromotionCommand.SwitchoverCommand.class,
             SiteCommand.class,
@@ -72,6 +75,7 @@ public final class PayoutdbCommand {
             ProviderMain.class,
             InitCommand.class,
             RevokeCommand.class,
+            RotateAuthorityCommand.class,
             FormatCommand.class,
             ProcessCommand.NodeCommand.class,
             ProcessCommand.WitnessCommand.class,

@@ -1,6 +1,7 @@
 package dev.payoutdb.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.payoutdb.client.model.ConfirmedValue;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.Health;
@@ -368,6 +369,16 @@ public final class OperatorClient {
     private <T> T postOrderedAction(String path, String reason, long version, long decidedAtNanos, Class<T> type) {
         long elapsedMs = (System.nanoTime() - decidedAtNanos + 999_999) / 1_000_000;
         return postBody(path, Map.of("reason", reason, "expected_version", version, "elapsed_ms", elapsedMs), type);
+    }
+
+    /** Lets the witnesses' {@code value} of {@code field} replace the one that was in force before a forced failover or a restore. */
+    public ConfirmedValue confirmConfiguration(int shard, String field, String value, String reason) {
+        return postBody(
+                "/v1/shards/" + shard + "/configuration/confirm",
+                value.isEmpty()
+                        ? Map.of("field", field, "reason", reason)
+                        : Map.of("field", field, "value", value, "reason", reason),
+                ConfirmedValue.class);
     }
 
     private <T> T postBody(String path, Map<String, Object> body, Class<T> type) {

@@ -4,7 +4,7 @@ package dev.payoutdb.core.topology;
 public enum Setting {
     /** How long two witnesses must see no completed heartbeat before the standby stands for promotion. */
     FAILURE_TIMEOUT_MS(1_400, 1, 3_600_000),
-    /** The time between a primary's heartbeats. Followers begin to query the witnesses after 600 ms without one. */
+    /** The time between a primary's heartbeats. Followers begin to query the witnesses when one is 350 ms late. */
     HEARTBEAT_INTERVAL_MS(100, 1, 500),
     /** The extra silence that each further rank of follower waits for. */
     CANDIDATE_BACKOFF_MS(1_000, 0, 3_600_000),
@@ -51,12 +51,12 @@ public enum Setting {
     SEND_DEADLINE_MS(1_000, 1, 3_600_000),
     /** How long a primary holds a pull for which it has no payouts. */
     PULL_HOLD_MS(400, 0, 3_600_000),
-    /** How long a router holds and resends a write before it gives up. */
-    WRITE_TIMEOUT_MS(10_000, 1, 3_600_000),
+    /** How long a router holds and resends a write before it gives up. The maximum is below the API's idle timeout. */
+    WRITE_TIMEOUT_MS(10_000, 1, 50_000),
     /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
     MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
     /** How long a router tries to answer a read before it refuses. */
-    READ_TIMEOUT_MS(2_000, 1, 3_600_000),
+    READ_TIMEOUT_MS(2_000, 1, 50_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */
     PRIMARY_READ_SHARE_PERCENT(50, 0, 100),
     /** 1 lets a lagging follower answer for rows that have not changed since its position. 0 is for measurement. */

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -44,6 +45,7 @@ final class CertificateAuthority {
 
     private final X509Certificate certificate;
     private final PrivateKey privateKey;
+    private final String otherCertificatesPem;
 
     record IssuedCertificate(String certificatePem, String privateKeyPem) {
         @Override
@@ -52,7 +54,8 @@ final class CertificateAuthority {
         }
     }
 
-    private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey) {
+    private CertificateAuthority(X509Certificate certificate, PrivateKey privateKey, String otherCertificatesPem) {
+        this.otherCertificatesPem = otherCertificatesPem;
         this.certificate = certificate;
         this.privateKey = privateKey;
     }
@@ -61,22 +64,31 @@ final class CertificateAuthority {
     static CertificateAuthority open(Path directory, String purpose, String clusterId)
             throws IOException, GeneralSecurityException {
         Path certificateFile = getCertificateFile(directory, purpose);
-        Path keyFile = directory.resolve(purpose + "-ca-key.pem");
+        Path keyFile = getKeyFile(directory, purpose);
         X500Principal subject = new X500Principal("CN=payoutdb " + purpose + " authority,O=" + clusterId);
         if (!Files.exists(certificateFile)) {
+            // ZooKeeper keeps one trusted certificate for each subject, and a rotation needs two.
+            X500Principal uniqueSubject =
+                    new X500Principal("OU=" + Long.toHexString(RANDOM.nextLong()) + "," + subject.getName());
             KeyPair keys = generateKeyPair();
-            X509v3CertificateBuilder builder = createBuilder(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
+            X509v3CertificateBuilder builder = createBuilder(
+                            uniqueSubject, uniqueSubject, keys.getPublic(), AUTHORITY_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             DurableFiles.writePrivateFile(keyFile, Pem.encode(keys.getPrivate()));
             DurableFiles.writePrivateFile(certificateFile, Pem.encode(sign(builder, keys.getPrivate())));
         }
         X509Certificate certificate = Pem.readCertificate(certificateFile);
-        if (!certificate.getSubjectX500Principal().equals(subject)) {
+        if (!certificate.getSubjectX500Principal().getName().endsWith(subject.getName())) {
             throw new ConfigurationException("%s has the subject %s, which is not that of cluster_id=%s"
                     .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
         }
-        return new CertificateAuthority(certificate, Pem.readPrivateKey(keyFile));
+        StringBuilder otherCertificatesPem = new StringBuilder();
+        for (String name : List.of(AuthorityRotation.NEXT_DIRECTORY_NAME, AuthorityRotation.PREVIOUS_DIRECTORY_NAME)) {
+            Path otherFile = getCertificateFile(directory.resolve(name), purpose);
+            otherCertificatesPem.append(Files.exists(otherFile) ? Files.readString(otherFile) : "");
+        }
+        return new CertificateAuthority(certificate, Pem.readPrivateKey(keyFile), otherCertificatesPem.toString());
     }
 
     /** Makes the next {@link #open} create a new authority of {@code purpose}. */
@@ -84,12 +96,17 @@ final class CertificateAuthority {
         Files.deleteIfExists(getCertificateFile(directory, purpose));
     }
 
-    private static Path getCertificateFile(Path directory, String purpose) {
+    static Path getKeyFile(Path directory, String purpose) {
+        return directory.resolve(purpose + "-ca-key.pem");
+    }
+
+    static Path getCertificateFile(Path directory, String purpose) {
         return directory.resolve(purpose + "-ca.pem");
     }
 
+    /** Returns this certificate, and during a rotation also that of the other authority. */
     String getCertificatePem() throws GeneralSecurityException {
-        return Pem.encode(certificate);
+        return Pem.encode(certificate) + otherCertificatesPem;
     }
 
     /** Issues a certificate for TLS clients and servers, with {@code hosts} as its alternative names. */

@@ -110,6 +110,7 @@ final class Routes {
         addGet("/v1/shards/{shard}", OPERATOR_READ, endpoints::getShard);
         addPost("/v1/shards/{shard}/failover", OPERATOR_WRITE, endpoints::failOver);
         addPost("/v1/shards/{shard}/switchover", OPERATOR_WRITE, endpoints::switchOver);
+        addPost("/v1/shards/{shard}/configuration/confirm", OPERATOR_WRITE, endpoints::confirmConfiguration);
         addPost(
                 "/v1/shards/{shard}/outbox/pause",
                 OPERATOR_WRITE,

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PromotionRequest;
@@ -78,6 +79,28 @@ public final class ShardEndpoints {
                         json.writeNumberField("pause_version", result.getPauseVersion());
                     }));
         });
+    }
+
+    public void confirmConfiguration(Exchange exchange) {
+        int shard = client.getPathShard(exchange);
+        OperatorRequest.read(
+                exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, List.of("reason", "field", "value"), request -> {
+                    ConfigurationConfirmation confirmation = ConfigurationConfirmation.newBuilder()
+                            .setField(request.getString("field"))
+                            .setValue(request.hasField("value") ? request.getString("value") : "")
+                            .build();
+                    OperatorAction action = OperatorAction.newBuilder()
+                            .setAttribution(request.getAttribution(exchange))
+                            .setConfirmConfiguration(confirmation)
+                            .build();
+                    exchange.continueAfter(
+                            client.performAction(exchange, shard, action),
+                            _ -> exchange.replyObject(json -> {
+                                json.writeNumberField("shard", shard);
+                                json.writeStringField("field", confirmation.getField());
+                                json.writeStringField("value", confirmation.getValue());
+                            }));
+                });
     }
 
     public void switchOver(Exchange exchange) {
