@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -91,6 +92,11 @@ public final class LogModel {
                 content.getOutcome()
                         .getReceiptsList()
                         .forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), record.position()));
+            case UNEXPLAINED_RECEIPT -> {
+                if (content.getUnexplainedReceipt().getKind() == UnexplainedReceipt.Kind.NEVER_SENT) {
+                    applyReceipt(content.getUnexplainedReceipt().getIdempotencyKey(), record.position());
+                }
+            }
             case EPOCH_START -> openLedger(record);
             case RECOVERED_BODY -> applyRecoveredBody(record);
             case LEDGER_UPDATE -> applyLedgerUpdate(content.getLedgerUpdate());

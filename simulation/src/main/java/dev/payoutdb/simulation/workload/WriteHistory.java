@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.workload;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -76,7 +77,8 @@ public final class WriteHistory {
     void recordSuccess(Attempt attempt, WrittenPayout written) {
         String key = attempt.request.getIdempotencyKey();
         verify(
-                matchesEvidence(attempt, written.payout().getEvidence()),
+                matchesEvidence(attempt, written.payout().getEvidence())
+                        || matchesReconstructedPayment(attempt, written.payout().getEvidence()),
                 "other-payout-acknowledged",
                 "Sent %s, got %s",
                 attempt.request,
@@ -132,6 +134,12 @@ public final class WriteHistory {
 
     private List<Attempt> getAttempts(String idempotencyKey) {
         return attemptsByKey.getOrDefault(idempotencyKey, List.of());
+    }
+
+    /** A payout that is known only from its receipt is replayed by any request for the same payment. */
+    private static boolean matchesReconstructedPayment(Attempt attempt, PayoutEvidence evidence) {
+        return evidence.getForcedLedgerEpoch() != 0
+                && PaymentHash.compute(attempt.request).equals(evidence.getPaymentHash());
     }
 
     private static boolean matchesEvidence(Attempt attempt, PayoutEvidence evidence) {

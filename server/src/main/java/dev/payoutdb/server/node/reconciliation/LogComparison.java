@@ -50,7 +50,9 @@ final class LogComparison {
         if (ledgers.isEmpty()) {
             return;
         }
-        if (!book.areAllReconciled() || book.findOpenForced().isPresent()) {
+        if (!book.areAllReconciled()
+                || book.findOpenForced().isPresent()
+                || book.getOpen().stream().anyMatch(Ledger::hasOpenAssumption)) {
             start();
             return;
         }

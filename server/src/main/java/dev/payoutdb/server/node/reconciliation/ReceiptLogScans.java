@@ -126,7 +126,7 @@ final class ReceiptLogScans {
                     ownReceipts.add(receipt);
                 }
             }
-            verifier.verify(ownReceipts, ReceiptVerifier.PROVIDER_SOURCE);
+            verifier.verifyLogPage(ownReceipts);
         }
 
         private void routeInvalidReceipt(Receipt receipt) {

@@ -66,7 +66,8 @@ final class RestoreDetector {
 
     private void disproveAssumption(String reason) {
         Optional<Ledger> ledger = state.getLedgers().findPossibleRestore();
-        if (ledger.isPresent() && !isRestoreDetected()) {
+        // An unfinished forced ledger expects unknown receipts, and already takes the steps of a restore.
+        if (ledger.isPresent() && !detected && state.areClaimsComplete()) {
             detected = true;
             LOG.error("The shard's data is from a backup or from old disks: {}", reason);
             commitLog.append(Reconciler.createStep(
