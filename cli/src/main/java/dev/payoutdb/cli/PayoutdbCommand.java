@@ -10,6 +10,7 @@ import dev.payoutdb.cli.bench.BenchCommand;
 import dev.payoutdb.cli.bench.ChaosCommand;
 import dev.payoutdb.cli.cluster.ClusterCommand;
 import dev.payoutdb.cli.cluster.DemoCommand;
+import dev.payoutdb.cli.deployment.CheckAdapterCommand;
 import dev.payoutdb.cli.deployment.FormatCommand;
 import dev.payoutdb.cli.deployment.InitCommand;
 import dev.payoutdb.cli.deployment.ProcessCommand;
@@ -77,6 +78,7 @@ public final class PayoutdbCommand {
             RevokeCommand.class,
             RotateAuthorityCommand.class,
             FormatCommand.class,
+            CheckAdapterCommand.class,
             ProcessCommand.NodeCommand.class,
             ProcessCommand.WitnessCommand.class,
             ProcessCommand.GatewayCommand.class,

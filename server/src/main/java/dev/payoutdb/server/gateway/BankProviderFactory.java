@@ -18,7 +18,10 @@ public interface BankProviderFactory {
         List<String> names = new ArrayList<>();
         for (BankProviderFactory factory : ServiceLoader.load(BankProviderFactory.class)) {
             if (factory.getName().equals(config.adapter())) {
-                return factory.createProvider(config, loop);
+                return config.adapter().equals(BankProviderConfig.DEFAULT_ADAPTER)
+                        ? factory.createProvider(config, loop)
+                        : new GuardedBankProvider(
+                                adapterLoop -> factory.createProvider(config, adapterLoop), config.limits(), loop);
             }
             names.add(factory.getName());
         }

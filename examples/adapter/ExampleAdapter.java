@@ -1,0 +1,224 @@
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProviderConfig;
+import dev.payoutdb.server.gateway.BankProviderFactory;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A small, complete adapter for the API of docs/bank-provider.md, to copy and change. Each call blocks its own virtual
+ * thread, and opens its own connection.
+ */
+public final class ExampleAdapter implements BankProvider {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int TIMEOUT_MS = 60_000;
+    private static final int MAX_REPLY_BYTES = 12 << 20;
+    private static final long PROBE_INTERVAL_MS = 5_000;
+
+    private final BankProviderConfig config;
+    private final EventLoop loop;
+
+    /** Whether the latest request was answered. While it is false, the gateway takes no payouts. */
+    private volatile boolean reachable;
+
+    public static final class Factory implements BankProviderFactory {
+        @Override
+        public String getName() {
+            return "example";
+        }
+
+        @Override
+        public BankProvider createProvider(BankProviderConfig config, EventLoop loop) {
+            ExampleAdapter adapter = new ExampleAdapter(config, loop);
+            loop.execute(adapter::probeWhileUnreachable);
+            return adapter;
+        }
+    }
+
+    private ExampleAdapter(BankProviderConfig config, EventLoop loop) {
+        this.config = config;
+        this.loop = loop;
+    }
+
+    private void probeWhileUnreachable() {
+        if (reachable) {
+            loop.schedule(PROBE_INTERVAL_MS, this::probeWhileUnreachable);
+        } else {
+            lookUpReceipts(List.of("probe"), _ -> loop.schedule(PROBE_INTERVAL_MS, this::probeWhileUnreachable));
+        }
+    }
+
+    @Override
+    public Limits getLimits() {
+        return config.limits();
+    }
+
+    @Override
+    public boolean isReady() {
+        return reachable;
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
+        long systemDeadlineNanos = System.nanoTime() + (deadlineNanos - loop.nanoTime());
+        runOffLoop(() -> sendPayouts(bodies, systemDeadlineNanos), onResult);
+    }
+
+    @Override
+    public void lookUpReceipts(List<String> keys, Consumer<ReadResult> onResult) {
+        runOffLoop(() -> readPage("/v1/receipts/lookup", Map.of("idempotency_keys", keys), "receipts"), onResult);
+    }
+
+    @Override
+    public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
+        String query = cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8);
+        runOffLoop(() -> readPage("/v1/receipts?limit=200" + query, Map.of(), "data"), onResult);
+    }
+
+    private <R> void runOffLoop(Supplier<R> call, Consumer<R> onResult) {
+        Thread.startVirtualThread(() -> {
+            R result = call.get();
+            loop.execute(() -> onResult.accept(result));
+        });
+    }
+
+    private SubmitResult sendPayouts(List<ByteString> bodies, long deadlineNanos) {
+        boolean mayBeWritten = false;
+        try {
+            byte[] json = encodePayouts(bodies);
+            HttpURLConnection connection = openConnection("/v1/submissions", json.length);
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                connection.disconnect();
+                return new SubmitResult.NotWritten("The deadline has passed");
+            }
+            mayBeWritten = true;
+            return sendRequest(connection, json) == 429
+                    ? new SubmitResult.Throttled(readRetryAfterMs(connection))
+                    : new SubmitResult.Answered(parseReceipts(readReply(connection), "receipts"));
+        } catch (IOException e) {
+            reachable = false;
+            return mayBeWritten ? new SubmitResult.Unknown(e.toString()) : new SubmitResult.NotWritten(e.toString());
+        }
+    }
+
+    private ReadResult readPage(String target, Map<String, Object> body, String listField) {
+        try {
+            byte[] json = body.isEmpty() ? new byte[0] : JSON.writeValueAsBytes(body);
+            HttpURLConnection connection = openConnection(target, json.length);
+            if (sendRequest(connection, json) == 429) {
+                return new ReadResult.Throttled(readRetryAfterMs(connection));
+            }
+            JsonNode reply = readReply(connection);
+            return new ReadResult.Page(
+                    parseReceipts(reply, listField), reply.path("next_cursor").asText(""));
+        } catch (IOException e) {
+            reachable = false;
+            return new ReadResult.Failed(e.toString());
+        }
+    }
+
+    private HttpURLConnection openConnection(String target, int bodyLength) throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(config.url() + target).toURL().openConnection();
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout(TIMEOUT_MS);
+        connection.setReadTimeout(TIMEOUT_MS);
+        connection.setRequestProperty("Authorization", "Bearer " + config.token());
+        connection.setRequestProperty("Connection", "close");
+        if (bodyLength > 0) {
+            connection.setRequestProperty("Content-Type", "application/json");
+            connection.setDoOutput(true);
+            // Outside streaming mode, HttpURLConnection silently repeats a POST that got no reply. That would pay twice.
+            connection.setFixedLengthStreamingMode(bodyLength);
+        }
+        connection.connect();
+        return connection;
+    }
+
+    private static int sendRequest(HttpURLConnection connection, byte[] body) throws IOException {
+        if (body.length > 0) {
+            try (OutputStream output = connection.getOutputStream()) {
+                output.write(body);
+            }
+        }
+        return connection.getResponseCode();
+    }
+
+    private static long readRetryAfterMs(HttpURLConnection connection) {
+        long dateMs = connection.getHeaderFieldDate("Retry-After", 0);
+        return Math.max(connection.getHeaderFieldLong("Retry-After", 0) * 1_000, dateMs - System.currentTimeMillis());
+    }
+
+    private JsonNode readReply(HttpURLConnection connection) throws IOException {
+        try (InputStream input = connection.getInputStream()) {
+            JsonNode reply = JSON.readTree(input.readNBytes(MAX_REPLY_BYTES));
+            reachable = true;
+            return reply;
+        }
+    }
+
+    private static byte[] encodePayouts(List<ByteString> bodies) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (JsonGenerator json = JSON.createGenerator(output)) {
+            json.writeStartObject();
+            json.writeArrayFieldStart("payouts");
+            for (ByteString body : bodies) {
+                // The metadata is private to the client.
+                PayoutRequest request = PayoutRequest.parseFrom(body);
+                PayoutJson.writeRequest(json, request.toBuilder().clearMetadata().build());
+            }
+        }
+        return output.toByteArray();
+    }
+
+    private static List<Receipt> parseReceipts(JsonNode reply, String listField) throws IOException {
+        if (!reply.path(listField).isArray()) {
+            throw new IOException("The reply has no array " + listField);
+        }
+        List<Receipt> receipts = new ArrayList<>();
+        for (JsonNode item : reply.get(listField)) {
+            receipts.add(parseReceipt(item));
+        }
+        return receipts;
+    }
+
+    private static Receipt parseReceipt(JsonNode item) throws IOException {
+        String receiptId = item.path("receipt_id").asText("");
+        String result = item.path("result").asText("");
+        String returnedId = result.equals("returned") ? item.path("returned_receipt_id").asText("") : "";
+        try (JsonParser parser = item.traverse()) {
+            parser.nextToken();
+            PayoutRequest echoed = PayoutJson.readEmbeddedRequest(parser, (_, field) -> field.skipChildren());
+            if (receiptId.isEmpty() || (!result.matches("paid|declined") && returnedId.isEmpty())) {
+                throw new InvalidPayoutException("receipt_id or result", "is unreadable");
+            }
+            return BankProvider.createReceipt(echoed, receiptId, result.equals("declined")).toBuilder()
+                    .setCode(item.path("code").asText(""))
+                    .setReturnedReceiptId(returnedId)
+                    .build();
+        } catch (InvalidPayoutException e) {
+            return BankProvider.createInvalidReceipt(
+                    item.path("idempotency_key").asText(""), receiptId, item.has("replaces"), e.getMessage());
+        }
+    }
+}

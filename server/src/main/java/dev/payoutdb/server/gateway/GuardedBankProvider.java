@@ -1,0 +1,204 @@
+package dev.payoutdb.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds a deployment's own adapter to the contract of {@link BankProvider}. An exception, a malformed result or a missing callback
+ * fails only that call. A failed submission is always unknown, so that a defect never causes a resend.
+ */
+final class GuardedBankProvider implements BankProvider {
+    static final long CALL_TIMEOUT_MS = 180_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(GuardedBankProvider.class);
+    private static final long LOG_INTERVAL_MS = 1_000;
+
+    private final EventLoop loop;
+    private final BankProvider adapter;
+    private Limits limits;
+    private long nextLogAtMs = Long.MIN_VALUE;
+
+    GuardedBankProvider(Function<EventLoop, BankProvider> createAdapter, Limits configuredLimits, EventLoop loop) {
+        this.loop = loop;
+        limits = configuredLimits;
+        adapter = createAdapter.apply(new AdapterLoop());
+    }
+
+    @Override
+    public Limits getLimits() {
+        runGuarded(() -> limits = requireNonNull(adapter.getLimits(), "getLimits() returned null"), _ -> {});
+        return limits;
+    }
+
+    @Override
+    public boolean isReady() {
+        try {
+            return adapter.isReady();
+        } catch (RuntimeException | LinkageError | AssertionError e) {
+            logDefect(e);
+            return false;
+        }
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
+        submit(bodies, deadlineNanos, WriteGate.OPEN, onResult);
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
+        Call<SubmitResult> call =
+                new Call<>(onResult, GuardedBankProvider::copySubmitResult, SubmitResult.Unknown::new);
+        WriteGate guardedGate = new WriteGate() {
+            @Override
+            public void requestPermission(Consumer<Boolean> onDecision) {
+                gate.requestPermission(permitted -> call.runStep(() -> onDecision.accept(permitted)));
+            }
+
+            @Override
+            public void reportWritten() {
+                gate.reportWritten();
+            }
+        };
+        call.runStep(() -> adapter.submit(List.copyOf(bodies), deadlineNanos, guardedGate, call));
+    }
+
+    @Override
+    public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        Call<ReadResult> call = new Call<>(onResult, GuardedBankProvider::copyLookupResult, ReadResult.Failed::new);
+        call.runStep(() -> adapter.lookUpReceipts(List.copyOf(idempotencyKeys), call));
+    }
+
+    @Override
+    public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
+        Call<ReadResult> call = new Call<>(onResult, GuardedBankProvider::copyReadResult, ReadResult.Failed::new);
+        call.runStep(() -> adapter.readReceiptLog(cursor, call));
+    }
+
+    @Override
+    public void close() {
+        runGuarded(adapter::close, _ -> {});
+    }
+
+    private static SubmitResult copySubmitResult(SubmitResult result) {
+        return result instanceof SubmitResult.Answered answer
+                ? new SubmitResult.Answered(List.copyOf(answer.receipts()))
+                : result;
+    }
+
+    private static ReadResult copyReadResult(ReadResult result) {
+        return result instanceof ReadResult.Page page
+                ? new ReadResult.Page(List.copyOf(page.receipts()), Strings.nullToEmpty(page.nextCursor()))
+                : result;
+    }
+
+    private static ReadResult copyLookupResult(ReadResult result) {
+        ReadResult copy = copyReadResult(result);
+        return copy instanceof ReadResult.Page page && !page.nextCursor().isEmpty()
+                ? new ReadResult.Failed("The adapter answered a lookup with a nextCursor, so the lookup is incomplete")
+                : copy;
+    }
+
+    private void runGuarded(Runnable step, Consumer<Throwable> onDefect) {
+        try {
+            step.run();
+        } catch (RuntimeException | LinkageError | AssertionError e) {
+            logDefect(e);
+            onDefect.accept(e);
+        }
+    }
+
+    private synchronized void logDefect(Throwable defect) {
+        if (loop.monotonicMillis() >= nextLogAtMs) {
+            nextLogAtMs = loop.monotonicMillis() + LOG_INTERVAL_MS;
+            LOG.error("The bank adapter has a defect", defect);
+        }
+    }
+
+    /** Delivers exactly one result, on the loop, from whichever thread and however often the adapter calls it. */
+    private final class Call<R> implements Consumer<R> {
+        private final Consumer<R> onResult;
+        private final UnaryOperator<R> copyResult;
+        private final Function<String, R> createFailure;
+        private final Cancellable timer;
+        private boolean finished;
+
+        Call(Consumer<R> onResult, UnaryOperator<R> copyResult, Function<String, R> createFailure) {
+            this.onResult = onResult;
+            this.copyResult = copyResult;
+            this.createFailure = createFailure;
+            timer = loop.schedule(
+                    CALL_TIMEOUT_MS,
+                    () -> deliverResult(
+                            createFailure.apply("The adapter gave no result within %d ms".formatted(CALL_TIMEOUT_MS))));
+        }
+
+        void runStep(Runnable step) {
+            runGuarded(step, defect -> deliverResult(createFailure.apply("The adapter failed: " + defect)));
+        }
+
+        @Override
+        public void accept(R result) {
+            runStep(() -> deliverResult(copyResult.apply(requireNonNull(result, "The result is null"))));
+        }
+
+        private void deliverResult(R result) {
+            loop.execute(() -> {
+                if (!finished) {
+                    finished = true;
+                    timer.cancel();
+                    onResult.accept(result);
+                }
+            });
+        }
+    }
+
+    /** The gateway's loop, on which the adapter's own tasks cannot stop the process. */
+    private final class AdapterLoop implements EventLoop {
+        @Override
+        public long nanoTime() {
+            return loop.nanoTime();
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return loop.currentTimeMillis();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            loop.execute(guardTask(task));
+        }
+
+        @Override
+        public Cancellable schedule(long delayMs, Runnable task) {
+            return loop.schedule(delayMs, guardTask(task));
+        }
+
+        @Override
+        public void executeBlocking(Runnable work, Runnable onComplete) {
+            AtomicBoolean hasFailed = new AtomicBoolean();
+            // After failed work, onComplete might report an initial value, such as an empty page.
+            loop.executeBlocking(() -> runGuarded(work, _ -> hasFailed.set(true)), () -> {
+                if (!hasFailed.get()) {
+                    guardTask(onComplete).run();
+                }
+            });
+        }
+
+        private Runnable guardTask(Runnable task) {
+            return () -> runGuarded(task, _ -> {});
+        }
+    }
+}
