@@ -20,11 +20,19 @@ import java.util.function.Consumer;
  * <p>The bank does not deduplicate. An adapter must never repeat a submission, and must not use a client that does.
  */
 public interface BankProvider extends AutoCloseable {
+    /** A longer {@code Retry-After} is shortened to this. */
+    long MAX_RETRY_AFTER_MS = 86_400_000;
+
     /** Returns the bank's present limits. */
     Limits getLimits();
 
     /** Returns whether the bank is reachable and a submission could be written now, without a handshake. */
     boolean isReady();
+
+    /** Returns, for operators, why {@link #isReady} is false. */
+    default String getUnreadyReason() {
+        return "The adapter is not ready";
+    }
 
     /**
      * Sends one request, at most once.
@@ -123,13 +131,20 @@ public interface BankProvider extends AutoCloseable {
         }
     }
 
-    /** {@link Throttled} and {@link NotWritten} cause the payouts to be sent again, so they need proof. */
+    /** {@link Throttled}, {@link Rejected} and {@link NotWritten} cause the payouts to be sent again, so they need proof. */
     sealed interface SubmitResult {
         /** The bank answered. Each receipt comes from {@link #createReceipt}. */
         record Answered(List<Receipt> receipts) implements SubmitResult {}
 
-        /** The bank refused the request without reading it (HTTP 429). {@code retryAfterMs} is 0 if it named none. */
+        /** The bank refused the request without processing it (HTTP 429). {@code retryAfterMs} is 0 if it named none. */
         record Throttled(long retryAfterMs) implements SubmitResult {}
+
+        /**
+         * The bank refused the whole request for another cause than its rate, and processed none of it.
+         *
+         * @param mayConcernOnePayout whether one of the payouts may be the cause, so that the others should be sent without it
+         */
+        record Rejected(String reason, boolean mayConcernOnePayout) implements SubmitResult {}
 
         /** No byte of any payout was passed to the operating system, and none will be. */
         record NotWritten(String reason) implements SubmitResult {}

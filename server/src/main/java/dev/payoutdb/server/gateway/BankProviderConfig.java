@@ -1,17 +1,53 @@
 package dev.payoutdb.server.gateway;
 
 import java.net.URI;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects and configures a bank adapter.
  *
  * @param adapter the name of a {@link BankProviderFactory}
  * @param limits the most that this gateway sends; an adapter may learn lower limits from the bank
+ * @param notProcessedStatuses the HTTP statuses, beside 429, with which the bank refuses a whole request
  */
-public record BankProviderConfig(String adapter, URI url, String token, BankProvider.Limits limits) {
+public record BankProviderConfig(
+        String adapter,
+        URI url,
+        String token,
+        BankProvider.Limits limits,
+        Set<Integer> notProcessedStatuses,
+        boolean sendsMetadata,
+        Connection connection) {
     public static final String DEFAULT_ADAPTER = "http";
 
-    /** Omits the token. */
+    public BankProviderConfig(String adapter, URI url, String token, BankProvider.Limits limits) {
+        this(adapter, url, token, limits, Set.of(), false, Connection.DIRECT);
+    }
+
+    /**
+     * How to connect to the bank. Each string is empty if it is not configured.
+     *
+     * @param authoritiesPem the certificates to trust instead of the JDK's
+     * @param proxyUrl an HTTP proxy, through which connections are tunnelled with {@code CONNECT}
+     * @param proxyCredential {@code USER:PASSWORD}
+     */
+    public record Connection(
+            String clientCertificatePem,
+            String clientKeyPem,
+            String authoritiesPem,
+            @Nullable URI proxyUrl,
+            String proxyCredential) {
+        public static final Connection DIRECT = new Connection("", "", "", null, "");
+
+        /** Omits the secrets. */
+        @Override
+        public String toString() {
+            return "Connection[proxyUrl=%s]".formatted(proxyUrl);
+        }
+    }
+
+    /** Omits the secrets. */
     @Override
     public String toString() {
         return "BankProviderConfig[adapter=%s, url=%s, limits=%s]".formatted(adapter, url, limits);

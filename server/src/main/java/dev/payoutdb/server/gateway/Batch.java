@@ -1,6 +1,8 @@
 package dev.payoutdb.server.gateway;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayoutRequest;
 import java.util.List;
 
 /** A committed outbox batch that a primary handed over. */
@@ -11,5 +13,15 @@ record Batch(IssuedPull pull, long position, List<ByteString> bodies, long recei
 
     int getPayoutCount() {
         return bodies.size();
+    }
+
+    long getByteCount() {
+        return bodies.stream().mapToLong(ByteString::size).sum();
+    }
+
+    List<String> readKeys() {
+        return bodies.stream()
+                .map(body -> Protos.parse(PayoutRequest.parser(), body).getIdempotencyKey())
+                .toList();
     }
 }

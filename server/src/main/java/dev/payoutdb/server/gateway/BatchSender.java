@@ -1,12 +1,12 @@
 package dev.payoutdb.server.gateway;
 
 import com.google.protobuf.ByteString;
-import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
+import dev.payoutdb.server.gateway.RefusalChecks.Verdict;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayDeque;
@@ -26,12 +26,28 @@ final class BatchSender {
 
     /** How long a request that is not full lets reads go first. */
     private static final long MAX_YIELD_MS = 20;
-    /** Each failed request can leave its payouts uncertain, so a run of failures slows the sending down. */
-    private static final int FAILURES_BEFORE_BACKOFF = 3;
 
-    private static final long MIN_BACKOFF_MS = 50;
-    private static final int MAX_BACKOFF_DOUBLINGS = 5;
+    private static final long MAX_REQUEST_BYTES = 2 << 20;
+    private static final long MAX_QUEUED_BYTES = 16 << 20;
+    private static final long MAX_UNSETTLED_BYTES = 32 << 20;
+    /** A payout that is rejected this often in a request of its own is left to an operator. */
+    private static final int MAX_SOLE_REJECTIONS = 5;
+
+    private static final long MAX_PREFETCH_WAIT_MS = 250;
     private static final long RATE_WINDOW_MS = 250;
+
+    /**
+     * One submission.
+     *
+     * @param answerCount the sender's count when the request was sent
+     * @param soleRejectionCount how often its only payout was rejected before
+     */
+    private record Request(
+            List<Batch> members,
+            CircuitBreaker.Admission admission,
+            long byteCount,
+            long answerCount,
+            int soleRejectionCount) {}
 
     private final Environment environment;
     private final BankProvider provider;
@@ -43,9 +59,21 @@ final class BatchSender {
     private final RateMeter sentPayouts = new RateMeter(RATE_WINDOW_MS);
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
+    private final CircuitBreaker breaker;
+    private final RefusalChecks refusalChecks;
+    private final RejectedPayouts rejectedPayouts = new RejectedPayouts();
+    /** The send times of the unanswered requests, oldest first. */
+    private final Deque<Long> sendTimesMs = new ArrayDeque<>();
+
     private int queuedPayoutCount;
+    private long queuedByteCount;
+    /** Includes the refused requests that are being checked, as does {@link #unsettledByteCount}. */
     private int inFlightRequestCount;
-    private int consecutiveFailureCount;
+
+    private long unsettledByteCount;
+    private int checkedPayoutCount;
+    private long answerCount;
+    private long lastAnswerAtMs;
 
     BatchSender(
             Environment environment,
@@ -60,6 +88,9 @@ final class BatchSender {
         this.store = store;
         this.pullers = pullers;
         this.grants = grants;
+        this.lastAnswerAtMs = environment.loop().monotonicMillis();
+        this.breaker = new CircuitBreaker(lastAnswerAtMs);
+        this.refusalChecks = new RefusalChecks(environment.loop(), provider, limiter);
         this.requestSizes = environment.metrics().summary("payoutdb.gateway.request.payouts");
         this.requestDurations = environment.metrics().timer("payoutdb.gateway.request.duration");
     }
@@ -67,6 +98,51 @@ final class BatchSender {
     void enqueue(Batch batch) {
         queue.addLast(batch);
         queuedPayoutCount += batch.getPayoutCount();
+        queuedByteCount += batch.getByteCount();
+    }
+
+    /** Advances the time, and continues the checks of refused requests, which also end while the gateway drains. */
+    void checkTimeouts(long nowMs) {
+        breaker.advanceTo(nowMs, getMaxInFlightPayouts());
+        rejectedPayouts.removeExpiredEntries(nowMs);
+        refusalChecks.sendLookups(nowMs);
+    }
+
+    private int getMaxInFlightPayouts() {
+        return (int) environment.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
+    }
+
+    CircuitBreaker getBreaker() {
+        return breaker;
+    }
+
+    RefusalChecks getRefusalChecks() {
+        return refusalChecks;
+    }
+
+    long getOldestRequestAgeMs(long nowMs) {
+        return sendTimesMs.isEmpty() ? 0 : nowMs - sendTimesMs.getFirst();
+    }
+
+    /** Returns the most payouts that a pull of {@code shard} may ask for now, which may be 0. */
+    int getMaxPullSize(int shard) {
+        // While answers keep coming, batches may queue, so that a full window costs no round trip to a primary.
+        boolean isBlocked = !hasCapacity()
+                && (breaker.isRecovering()
+                        || environment.loop().monotonicMillis() - lastAnswerAtMs > MAX_PREFETCH_WAIT_MS);
+        return isBlocked || queuedByteCount >= MAX_QUEUED_BYTES
+                ? 0
+                : Math.min(getMaxRequestSize(), rejectedPayouts.getMaxPullSize(shard));
+    }
+
+    private int getMaxRequestSize() {
+        return Math.min(provider.getLimits().maxPayoutsPerRequest(), breaker.getMaxRequestSize());
+    }
+
+    private boolean hasCapacity() {
+        return breaker.hasCapacity()
+                && unsettledByteCount < MAX_UNSETTLED_BYTES
+                && checkedPayoutCount < getMaxInFlightPayouts();
     }
 
     int getQueuedPayoutCount() {
@@ -83,7 +159,7 @@ final class BatchSender {
 
     /** Returns whether there are batches that a request could take now. */
     boolean hasBatches() {
-        return !queue.isEmpty() && grants.hasCapacity();
+        return !queue.isEmpty() && grants.hasCapacity() && hasCapacity();
     }
 
     /** Returns whether a request is full, or its oldest batch has waited long enough. */
@@ -96,7 +172,7 @@ final class BatchSender {
     /** Abandons and reports the queued batches that can no longer be sent. */
     void removeUnsendableBatches() {
         long nowNanos = environment.loop().nanoTime();
-        int requestSize = provider.getLimits().maxPayoutsPerRequest();
+        int requestSize = getMaxRequestSize();
         for (Iterator<Batch> batches = queue.iterator(); batches.hasNext(); ) {
             Batch batch = batches.next();
             String reason;
@@ -104,13 +180,16 @@ final class BatchSender {
                 reason = "fenced";
             } else if (batch.pull().isExpired(nowNanos)) {
                 reason = "deadline";
-            } else if (batch.getPayoutCount() > requestSize) {
+            } else if (requestSize == 0) {
+                reason = "circuit_open";
+            } else if (batch.getPayoutCount() > Math.min(requestSize, rejectedPayouts.getMaxBatchSize(batch))) {
                 reason = "too_large";
             } else {
                 continue;
             }
             batches.remove();
             queuedPayoutCount -= batch.getPayoutCount();
+            queuedByteCount -= batch.getByteCount();
             reportAbandoned(batch, reason);
         }
     }
@@ -118,72 +197,167 @@ final class BatchSender {
     /** Sends one request with the oldest batches that fit. A batch is never split. The caller has checked the permit. */
     void sendRequest() {
         removeUnsendableBatches();
-        int requestSize = provider.getLimits().maxPayoutsPerRequest();
+        int requestSize = getMaxRequestSize();
         long nowNanos = environment.loop().nanoTime();
         long timeoutNanos = Long.MAX_VALUE;
         List<Batch> members = new ArrayList<>();
         List<ByteString> bodies = new ArrayList<>();
-        for (Iterator<Batch> batches = queue.iterator(); batches.hasNext() && bodies.size() < requestSize; ) {
+        long byteCount = 0;
+        for (Iterator<Batch> batches = queue.iterator();
+                batches.hasNext() && bodies.size() < requestSize && byteCount < MAX_REQUEST_BYTES; ) {
             Batch batch = batches.next();
+            boolean isIsolated = rejectedPayouts.getMaxBatchSize(batch) != RejectedPayouts.NO_LIMIT;
             if (bodies.size() + batch.getPayoutCount() <= requestSize
                     && !batch.pull().isExpired(nowNanos)
-                    && (members.isEmpty() || batch.hasSameRecorders(members.getFirst()))
+                    && (members.isEmpty() || (!isIsolated && batch.hasSameRecorders(members.getFirst())))
                     && getTable(batch).selectBatch(batch.pull().getSequence())) {
                 batches.remove();
                 members.add(batch);
                 bodies.addAll(batch.bodies());
                 timeoutNanos = Math.min(timeoutNanos, batch.pull().deadlineNanos() - nowNanos);
+                byteCount += batch.getByteCount();
+                if (isIsolated) {
+                    break;
+                }
             }
         }
         if (members.isEmpty()) {
             return;
         }
         queuedPayoutCount -= bodies.size();
+        queuedByteCount -= byteCount;
+        unsettledByteCount += byteCount;
         inFlightRequestCount++;
         limiter.takePermit();
-        sentPayouts.add(environment.loop().monotonicMillis(), bodies.size());
+        long nowMs = environment.loop().monotonicMillis();
+        sentPayouts.add(nowMs, bodies.size());
+        sendTimesMs.addLast(nowMs);
+        Request request = new Request(
+                members,
+                breaker.admitRequest(bodies.size()),
+                byteCount,
+                answerCount,
+                rejectedPayouts.removePayouts(bodies));
         WriteGrants.Gate gate = grants.openGate(members);
         provider.submit(bodies, nowNanos + timeoutNanos, gate, result -> {
-            inFlightRequestCount--;
+            sendTimesMs.removeFirstOccurrence(nowMs);
+            breaker.releaseRequest(request.admission());
             requestDurations.record(environment.loop().nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
-            handleResult(members, gate.close(result));
+            handleResult(request, gate.close(result), gate.isPermitted());
         });
         requestSizes.record(bodies.size());
     }
 
-    private void handleResult(List<Batch> members, SubmitResult result) {
+    private void handleResult(Request request, SubmitResult result, boolean mayBeWritten) {
         switch (result) {
             case SubmitResult.Answered(List<Receipt> receipts) -> {
-                consecutiveFailureCount = 0;
-                completeBatches(members, receipts);
+                limiter.recordAnswer();
+                if (completeBatches(request, receipts)) {
+                    answerCount++;
+                    lastAnswerAtMs = environment.loop().monotonicMillis();
+                    breaker.recordAnswer(request.admission());
+                    refusalChecks.recordAnsweredKey(receipts.getLast().getIdempotencyKey());
+                } else {
+                    recordFailure(request, "The keys of the reply's receipts are not those of the request");
+                }
             }
             case SubmitResult.Throttled(long retryAfterMs) -> {
-                limiter.recordThrottle(retryAfterMs);
-                revokeBatches(members, "throttled");
+                limiter.recordThrottledSubmission(retryAfterMs);
+                checkRefusal(request, mayBeWritten, "HTTP status 429", () -> revokeBatches(request, "throttled"));
+            }
+            case SubmitResult.Rejected rejected -> {
+                LOG.warn(
+                        "The provider rejected a request of {} payouts: {}",
+                        request.admission().payoutCount(),
+                        rejected.reason());
+                checkRefusal(request, mayBeWritten, rejected.reason(), () -> handleRejection(request, rejected));
             }
             case SubmitResult.NotWritten(String reason) -> {
-                LOG.info("A request of {} batches was not written: {}", members.size(), reason);
-                revokeBatches(members, "not_written");
+                LOG.info(
+                        "A request of {} batches was not written: {}",
+                        request.members().size(),
+                        reason);
+                revokeBatches(request, "not_written");
             }
             case SubmitResult.Unknown(String reason) -> {
-                LOG.warn("The outcome of a request of {} batches is unknown: {}", members.size(), reason);
-                int excessFailureCount = ++consecutiveFailureCount - FAILURES_BEFORE_BACKOFF;
-                if (excessFailureCount >= 0) {
-                    limiter.pause(MIN_BACKOFF_MS << Math.min(excessFailureCount, MAX_BACKOFF_DOUBLINGS));
-                }
-                completeBatches(members, List.of());
+                recordFailure(request, reason);
+                completeBatches(request, List.of());
             }
         }
     }
 
-    private void revokeBatches(List<Batch> members, String reason) {
-        for (Batch batch : members) {
+    private void recordFailure(Request request, String reason) {
+        LOG.warn(
+                "The outcome of a request of {} payouts is unknown: {}",
+                request.admission().payoutCount(),
+                reason);
+        breaker.recordFailure(request.admission(), reason);
+    }
+
+    /** Runs {@code onUnsent} if the refusal proves that no payout arrived. Until then, the pulls stay unattested. */
+    private void checkRefusal(Request request, boolean mayBeWritten, String reason, Runnable onUnsent) {
+        if (!mayBeWritten) {
+            onUnsent.run();
+            return;
+        }
+        List<String> keys = request.members().stream()
+                .flatMap(batch -> batch.readKeys().stream())
+                .toList();
+        checkedPayoutCount += keys.size();
+        long delayMs = environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS) << request.soleRejectionCount();
+        refusalChecks.startCheck(keys, delayMs, verdict -> {
+            checkedPayoutCount -= keys.size();
+            switch (verdict) {
+                case Verdict.Unsent _ -> onUnsent.run();
+                case Verdict.Unproven(List<Receipt> receipts) -> {
+                    if (!completeBatches(request, receipts)) {
+                        recordFailure(
+                                request, "The provider may have processed a request that it refused with " + reason);
+                    }
+                }
+            }
+        });
+    }
+
+    private void handleRejection(Request request, SubmitResult.Rejected rejected) {
+        // While other requests are answered, the cause is in this request and not in the provider.
+        if (answerCount == request.answerCount() && request.soleRejectionCount() == 0) {
+            breaker.recordFailure(request.admission(), rejected.reason());
+        }
+        boolean isSole =
+                rejected.mayConcernOnePayout() && request.admission().payoutCount() == 1 && !breaker.isRecovering();
+        int soleRejectionCount = isSole ? request.soleRejectionCount() + 1 : 0;
+        if (soleRejectionCount >= MAX_SOLE_REJECTIONS) {
+            LOG.error(
+                    "The provider keeps rejecting key={}, which is left uncertain for an operator: {}",
+                    request.members().getFirst().readKeys().getFirst(),
+                    rejected.reason());
+            completeBatches(request, List.of());
+            return;
+        }
+        if (rejected.mayConcernOnePayout()) {
+            rejectedPayouts.addRequest(
+                    request.members(), soleRejectionCount, environment.loop().monotonicMillis());
+        }
+        revokeBatches(request, "rejected");
+    }
+
+    private void settleRequest(Request request) {
+        inFlightRequestCount--;
+        unsettledByteCount -= request.byteCount();
+    }
+
+    private void revokeBatches(Request request, String reason) {
+        settleRequest(request);
+        for (Batch batch : request.members()) {
             getTable(batch).revokeWrite(batch.pull().getSequence());
             reportAbandoned(batch, reason);
         }
     }
 
-    private void completeBatches(List<Batch> members, List<Receipt> receipts) {
+    /** Returns whether {@code receipts} have exactly the keys of {@code request}. */
+    private boolean completeBatches(Request request, List<Receipt> receipts) {
+        settleRequest(request);
         Map<String, List<Receipt>> receiptsByKey = HashMap.newHashMap(receipts.size());
         for (Receipt receipt : receipts) {
             receiptsByKey
@@ -192,11 +366,10 @@ final class BatchSender {
         }
         int missingCount = 0;
         int payoutCount = 0;
-        for (Batch batch : members) {
+        for (Batch batch : request.members()) {
             List<Receipt> batchReceipts = new ArrayList<>(batch.getPayoutCount());
-            for (ByteString body : batch.bodies()) {
-                List<Receipt> matches = receiptsByKey.remove(
-                        Protos.parse(PayoutRequest.parser(), body).getIdempotencyKey());
+            for (String key : batch.readKeys()) {
+                List<Receipt> matches = receiptsByKey.remove(key);
                 if (matches == null) {
                     missingCount++;
                 } else {
@@ -219,6 +392,7 @@ final class BatchSender {
         if (!receiptsByKey.isEmpty()) {
             LOG.error("The provider returned receipts for {} keys that the request lacked", receiptsByKey.size());
         }
+        return missingCount == 0 && receiptsByKey.isEmpty();
     }
 
     private void reportAbandoned(Batch batch, String reason) {

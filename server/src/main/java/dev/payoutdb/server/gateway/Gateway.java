@@ -108,6 +108,7 @@ public final class Gateway {
                         .mapToInt(puller -> puller.getTable().getWrittenCount())
                         .sum(),
                 pullers);
+        environment.conditions().addSource(channels::reportConditions);
         environment.network().setReceiver(this::receiveEnvelope);
         for (ProcessSpec node : environment.getTopology().getProcesses(ProcessKind.NODE)) {
             environment.network().keepConnected(node.name());
@@ -138,7 +139,7 @@ public final class Gateway {
 
     private void runTick() {
         long nowMs = environment.loop().monotonicMillis();
-        channels.getOpenChannels().forEach(channel -> channel.checkTimeouts(nowMs));
+        channels.checkTimeouts(nowMs);
         grants.checkTimeouts(nowMs);
         if (phase == Phase.RUNNING) {
             recorders.sendProbesIfDue(nowMs);

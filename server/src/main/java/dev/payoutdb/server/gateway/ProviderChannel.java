@@ -19,6 +19,7 @@ final class ProviderChannel {
     private final BatchSender sender;
     private final ReceiptLookupQueue lookups;
     private final ReceiptLogScanner scanner;
+    private final ProviderConditions conditions;
     private long submissionsSinceLookup;
     private long submissionsSinceScanPage;
 
@@ -35,6 +36,7 @@ final class ProviderChannel {
         this.limiter = new RequestLimiter(provider, nowMs);
         this.scheduler = new PullScheduler(pullers, providerId, provider, limiter, nowMs);
         this.sender = new BatchSender(environment, provider, limiter, store, pullers, grants);
+        this.conditions = new ProviderConditions(environment.processName(), provider, limiter, sender, nowMs);
         this.lookups = new ReceiptLookupQueue(provider, limiter);
         this.scanner = new ReceiptLogScanner(environment, provider, limiter);
     }
@@ -67,8 +69,14 @@ final class ProviderChannel {
         return scanner;
     }
 
+    ProviderConditions getConditions() {
+        return conditions;
+    }
+
     void checkTimeouts(long nowMs) {
         limiter.advanceTo(nowMs);
+        conditions.advanceTo(nowMs);
+        sender.checkTimeouts(nowMs);
         lookups.checkTimeouts(nowMs);
         scanner.checkTimeouts(nowMs);
     }
@@ -76,7 +84,7 @@ final class ProviderChannel {
     void pullAndSend(long nowMs) {
         sender.removeUnsendableBatches();
         // Pulls go first, because the provider may be briefly unready after it has accepted requests.
-        scheduler.sendPulls(nowMs, sender.getQueuedPayoutCount(), sender.getSentPayoutsPerSecond(nowMs));
+        scheduler.sendPulls(nowMs, sender);
         sendRequests(nowMs);
     }
 

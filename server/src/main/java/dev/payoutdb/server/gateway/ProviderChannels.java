@@ -2,6 +2,8 @@ package dev.payoutdb.server.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -66,6 +68,23 @@ final class ProviderChannels {
             String inForce = providersInForce.getOrDefault(shard, "");
             pullers.get(shard).setProviderId(channels.containsKey(inForce) ? inForce : defaultProviderId);
         }
+    }
+
+    void checkTimeouts(long nowMs) {
+        channels.values().forEach(channel -> channel.checkTimeouts(nowMs));
+        drainingChannels.forEach(channel -> channel.checkTimeouts(nowMs));
+    }
+
+    /** A provider that gets no batches stops no payment when it fails. */
+    void reportConditions(Conditions.Sink sink) {
+        channels.forEach((id, channel) -> channel.getConditions()
+                .reportConditions(
+                        sink,
+                        pullers.stream()
+                                        .anyMatch(
+                                                puller -> puller.getProviderId().equals(id))
+                                ? Severity.CRITICAL
+                                : Severity.WARNING));
     }
 
     void setProviderInForce(int shard, String providerId) {

@@ -45,11 +45,11 @@ final class PullScheduler {
      * Sends the pulls that are due and affordable, in round-robin order. The provider's limit is only an upper bound on
      * the capacity: a gateway that is short of CPU would otherwise pull batches that all expire in its queue.
      */
-    void sendPulls(long nowMs, int queuedPayoutCount, double sentPayoutsPerSecond) {
+    void sendPulls(long nowMs, BatchSender sender) {
         int requestSize = provider.getLimits().maxPayoutsPerRequest();
         double requestRate = Math.min(
                 limiter.getRequestsPerSecond(),
-                Math.max(INITIAL_REQUEST_RATE, GROWTH_FACTOR * sentPayoutsPerSecond / requestSize));
+                Math.max(INITIAL_REQUEST_RATE, GROWTH_FACTOR * sender.getSentPayoutsPerSecond(nowMs) / requestSize));
         double payoutRate = requestRate * requestSize;
         // Pulls beyond the burst of permits would only wait in the queue. The last pull of a burst overdraws the
         // credit.
@@ -57,17 +57,20 @@ final class PullScheduler {
         credit.refill(nowMs, payoutRate, Math.max(1, burstSize) * requestSize);
         double queueLimit =
                 requestSize * Math.clamp(requestRate * MAX_QUEUE_SECONDS, MIN_QUEUED_REQUESTS, MAX_QUEUED_REQUESTS);
-        if (!provider.isReady() || limiter.getWaitMs() > MAX_PERMIT_WAIT_MS || queuedPayoutCount >= queueLimit) {
+        if (!provider.isReady()
+                || limiter.getWaitMs() > MAX_PERMIT_WAIT_MS
+                || sender.getQueuedPayoutCount() >= queueLimit) {
             return;
         }
         int quietPullSize = Math.clamp((long) (payoutRate * QUIET_PULL_SECONDS / pullers.size()), 1, requestSize);
         for (int visited = 0; visited < pullers.size() && credit.getWaitMs() == 0; visited++) {
             ShardPuller puller = pullers.get(nextShard);
+            int maxPullSize = sender.getMaxPullSize(nextShard);
             nextShard = (nextShard + 1) % pullers.size();
-            if (puller.getProviderId().equals(providerId) && puller.isPullDue(nowMs)) {
-                int prepaidCount = puller.isBusy() ? requestSize : 0;
+            if (maxPullSize > 0 && puller.getProviderId().equals(providerId) && puller.isPullDue(nowMs)) {
+                int prepaidCount = puller.isBusy() ? maxPullSize : 0;
                 credit.take(prepaidCount);
-                puller.sendPull(Math.max(prepaidCount, quietPullSize), prepaidCount, nowMs);
+                puller.sendPull(Math.clamp(quietPullSize, prepaidCount, maxPullSize), prepaidCount, nowMs);
             }
         }
     }

@@ -135,6 +135,7 @@ final class ReceiptLogScanner {
         limiter.takePermit();
         environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
         provider.readReceiptLog(cursor.getProviderCursor(), result -> {
+            limiter.recordReadResult(result);
             switch (result) {
                 case ReadResult.Page(List<Receipt> receipts, String nextCursor) -> {
                     ShardMap shardMap = environment.getTopology().getShardMap();
@@ -150,10 +151,7 @@ final class ReceiptLogScanner {
                                             nextCursor.isEmpty())),
                                     () -> completeFetch(routed.getFirst(), readSequence));
                 }
-                case ReadResult.Throttled(long retryAfterMs) -> {
-                    fetching = false;
-                    limiter.recordThrottle(retryAfterMs);
-                }
+                case ReadResult.Throttled _ -> fetching = false;
                 case ReadResult.Failed(String reason) -> {
                     fetching = false;
                     LOG.warn("A read of the provider's receipt log failed: {}", reason);

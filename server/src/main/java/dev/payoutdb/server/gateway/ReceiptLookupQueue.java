@@ -18,8 +18,10 @@ final class ReceiptLookupQueue {
     /** How long a read waits for a permit before it fails. */
     static final long QUEUE_TIMEOUT_MS = 3_000;
 
+    static final int MAX_KEYS = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptLookupQueue.class);
-    private static final int MAX_KEYS = 1_000;
+
     private static final int MAX_QUEUED_LOOKUPS = 1_024;
 
     private record Lookup(ReceiptRead read, Consumer<ReceiptPage> onPage, long deadlineMs) {}
@@ -58,6 +60,7 @@ final class ReceiptLookupQueue {
         Lookup lookup = queue.removeFirst();
         limiter.takePermit();
         provider.lookUpReceipts(lookup.read().getLookup().getIdempotencyKeysList(), result -> {
+            limiter.recordReadResult(result);
             switch (result) {
                 case ReadResult.Page(List<Receipt> receipts, String _) ->
                     lookup.onPage()
@@ -67,10 +70,7 @@ final class ReceiptLookupQueue {
                                                     ? receipts
                                                     : ReceiptStore.stripBodies(receipts))
                                     .build());
-                case ReadResult.Throttled(long retryAfterMs) -> {
-                    limiter.recordThrottle(retryAfterMs);
-                    queue.addFirst(lookup);
-                }
+                case ReadResult.Throttled _ -> queue.addFirst(lookup);
                 case ReadResult.Failed(String reason) -> {
                     LOG.warn("A receipt lookup failed: {}", reason);
                     lookup.onPage().accept(FAILED_PAGE);

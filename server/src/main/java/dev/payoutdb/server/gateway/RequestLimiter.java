@@ -1,10 +1,15 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Grants permits for provider requests. It keeps to the provider's stated rate, and goes below it after a 429, because
  * the provider's limit may be unstated or shared with other gateways.
  */
 final class RequestLimiter {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestLimiter.class);
     /** Stands for "no limit". It is above what a gateway can send. */
     private static final double MAX_RATE = 2_000;
 
@@ -16,16 +21,28 @@ final class RequestLimiter {
     /** Requests that were in flight together are throttled together, and count as one signal. */
     private static final long DECREASE_INTERVAL_MS = 200;
 
-    private static final long MAX_RETRY_AFTER_MS = 10_000;
+    /** After this many signals without an answer between them, the provider's quota is taken to be exhausted. */
+    private static final int SIGNALS_BEFORE_BACKOFF = 8;
+
+    private static final long MIN_BACKOFF_MS = 1_000;
+    private static final long MAX_BACKOFF_MS = 30_000;
+    /** Without a further request, throttling is taken to have ended this long after its pause. */
+    private static final long THROTTLING_TIMEOUT_MS = 15_000;
+
     private static final long RATE_WINDOW_MS = 1_000;
 
     private final BankProvider provider;
     private final TokenBucket permits;
     private final RateMeter requests = new RateMeter(RATE_WINDOW_MS);
+    private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
     private double rate = MAX_RATE;
     private long nowMs;
     private long pausedUntilMs;
     private long nextDecreaseAtMs;
+    private int consecutiveSignalCount;
+    private long throttledSinceMs;
+    /** Reads may have a quota of their own, so only an answered submission ends the throttling of submissions. */
+    private boolean throttlesSubmissions;
 
     RequestLimiter(BankProvider provider, long nowMs) {
         this.provider = provider;
@@ -39,6 +56,9 @@ final class RequestLimiter {
     void advanceTo(long timeMs) {
         double elapsedSeconds = (timeMs - nowMs) / 1000.0;
         nowMs = timeMs;
+        if (consecutiveSignalCount > 0 && nowMs > pausedUntilMs + THROTTLING_TIMEOUT_MS) {
+            recordAnswer();
+        }
         int statedRate = provider.getLimits().maxRequestsPerSecond();
         rate += (rate * RELATIVE_INCREASE_PER_SECOND + ABSOLUTE_INCREASE_PER_SECOND) * elapsedSeconds;
         rate = Math.min(rate, statedRate == 0 ? MAX_RATE : statedRate);
@@ -67,16 +87,47 @@ final class RequestLimiter {
         requests.add(nowMs, 1);
     }
 
-    void recordThrottle(long retryAfterMs) {
-        pause(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
+    /** Returns the time from the first of the present run of throttled requests to the end of its pause, or 0. */
+    long getThrottledDurationMs() {
+        return consecutiveSignalCount == 0 ? 0 : pausedUntilMs - throttledSinceMs;
+    }
+
+    void recordReadResult(ReadResult result) {
+        if (result instanceof ReadResult.Throttled(long retryAfterMs)) {
+            recordThrottle(retryAfterMs);
+        } else if (result instanceof ReadResult.Page && !throttlesSubmissions) {
+            recordAnswer();
+        }
+    }
+
+    void recordThrottledSubmission(long retryAfterMs) {
+        throttlesSubmissions = true;
+        recordThrottle(retryAfterMs);
+    }
+
+    void recordAnswer() {
+        throttlesSubmissions = false;
+        consecutiveSignalCount = 0;
+        backoff.resetDelay();
+    }
+
+    private void recordThrottle(long retryAfterMs) {
+        pause(Math.clamp(retryAfterMs, 0, BankProvider.MAX_RETRY_AFTER_MS));
         if (nowMs >= nextDecreaseAtMs) {
             nextDecreaseAtMs = nowMs + DECREASE_INTERVAL_MS;
+            throttledSinceMs = consecutiveSignalCount == 0 ? nowMs : throttledSinceMs;
+            if (++consecutiveSignalCount > SIGNALS_BEFORE_BACKOFF) {
+                pause(backoff.increaseDelayMs());
+            }
+            if (pausedUntilMs - nowMs >= MIN_BACKOFF_MS) {
+                LOG.warn("The provider throttles requests, so none is sent for delayMs={}", pausedUntilMs - nowMs);
+            }
 
             rate = Math.max(MIN_RATE, Math.min(rate, requests.getRatePerSecond(nowMs)) * DECREASE_FACTOR);
         }
     }
 
-    void pause(long durationMs) {
+    private void pause(long durationMs) {
         pausedUntilMs = Math.max(pausedUntilMs, nowMs + durationMs);
     }
 }

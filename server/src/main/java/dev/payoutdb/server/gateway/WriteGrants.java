@@ -141,6 +141,11 @@ final class WriteGrants {
             }
         }
 
+        /** Returns whether the adapter may have written the payouts. */
+        boolean isPermitted() {
+            return permitted;
+        }
+
         /** Ends the gate at the adapter's {@code result}, and returns the result that counts. */
         SubmitResult close(SubmitResult result) {
             endGate();

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -384,7 +385,13 @@ class HttpBankProviderTest {
 
     private static BankProvider openAdapter(int port, String token) {
         BankProviderConfig config = new BankProviderConfig(
-                "http", URI.create("http://127.0.0.1:" + port), token, new BankProvider.Limits(1_000, 0));
+                "http",
+                URI.create("http://127.0.0.1:" + port),
+                token,
+                new BankProvider.Limits(1_000, 0),
+                Set.of(),
+                true,
+                BankProviderConfig.Connection.DIRECT);
         return BankProviderFactory.openProvider(
                 config, new NettyEventLoop(LOOPS.next(), Runnable::run, Throwable::printStackTrace));
     }

@@ -7,8 +7,11 @@ import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_TOO_LARGE
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.gateway.Backoff;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
@@ -16,13 +19,20 @@ import dev.payoutdb.server.gateway.WriteGate;
 import dev.payoutdb.server.gateway.http.ProviderExchange.NotWrittenException;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.gateway.http.ProviderExchange.ReplyTooLargeException;
+import dev.payoutdb.server.gateway.http.ProviderHttpClient.Decoded;
+import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import io.vertx.core.Future;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The adapter for the HTTP provider API of docs/bank-provider.md. */
 public final class HttpBankProvider implements BankProvider {
@@ -40,7 +50,24 @@ public final class HttpBankProvider implements BankProvider {
 
     private static final int REPLY_OVERHEAD_BYTES = 64 << 10;
 
+    private static final int MAX_LOOKUP_PAGES = 1_000;
+    /** A submission that is unanswered for this long causes a probe, which finds a provider that has gone silent. */
+    private static final long SLOW_SUBMISSION_MS = 1_000;
+
+    private static final long MIN_REFUSAL_DELAY_MS = 50;
+    private static final long MAX_REFUSAL_DELAY_MS = 30_000;
+    /** These refuse the headers for a cause that the next request no longer has. */
+    private static final Set<Integer> ADAPTED_STATUSES = Set.of(STATUS_TOO_LARGE, 417);
+    /** Statuses that one payout of a request can cause. */
+    private static final Set<Integer> CONTENT_STATUSES = Set.of(400, 403, 422, 451);
+
     private final EventLoop loop;
+    private final Set<Integer> notProcessedStatuses;
+    private final RequestPacer pacer;
+    private final AdaptiveTimeout readTimeout = new AdaptiveTimeout(READ_TIMEOUT_MS);
+    /** For submissions that are refused before their body. Only the I/O thread uses it. */
+    private final Backoff refusalBackoff = new Backoff(MIN_REFUSAL_DELAY_MS, MAX_REFUSAL_DELAY_MS);
+
     private final ProviderHttpClient client;
     private final ProviderLimits limits;
     private final ProviderProbe probe;
@@ -49,9 +76,11 @@ public final class HttpBankProvider implements BankProvider {
 
     public HttpBankProvider(BankProviderConfig config, EventLoop loop) {
         this.loop = loop;
-        this.client = new ProviderHttpClient(config);
+        this.notProcessedStatuses = config.notProcessedStatuses();
         this.limits = new ProviderLimits(config.limits());
-        this.probe = new ProviderProbe(client, limits);
+        this.pacer = new RequestPacer(limits);
+        this.client = new ProviderHttpClient(config, limits, pacer);
+        this.probe = new ProviderProbe(client);
         probe.start();
     }
 
@@ -75,7 +104,15 @@ public final class HttpBankProvider implements BankProvider {
 
     @Override
     public boolean isReady() {
-        return probe.isHealthy() && client.canWriteNow();
+        return probe.getFailure().isEmpty() && client.canWriteNow();
+    }
+
+    @Override
+    public String getUnreadyReason() {
+        return Stream.of(pacer.isPaused() ? pacer.getPauseReason() : "", client.getConnectFailure(), probe.getFailure())
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElse("No connection is idle");
     }
 
     @Override
@@ -88,27 +125,77 @@ public final class HttpBankProvider implements BankProvider {
         // The system clock is read first, so that a pause between the two readings can only shorten the deadline.
         long systemDeadlineNanos = System.nanoTime() + (deadlineNanos - loop.nanoTime());
         Future<SubmitResult> result = client.sendSubmission(
-                        bodies, systemDeadlineNanos, computeMaxReplyBytes(bodies), new AsyncWriteGate(gate, loop))
-                .compose(reply -> {
-                    if (reply.status() == STATUS_TOO_LARGE) {
-                        limits.updateLimits(reply, bodies.size());
-                    } else if (reply.status() == STATUS_THROTTLED) {
-                        limits.updateLimits(reply, 0);
+                        bodies,
+                        systemDeadlineNanos,
+                        computeMaxReplyBytes(bodies),
+                        new AsyncWriteGate(gate, loop),
+                        reply -> decodeSubmitReply(reply, bodies))
+                .andThen(outcome -> {
+                    if (outcome.failed() || outcome.result() instanceof SubmitResult.Unknown) {
+                        probe.requestProbe();
                     }
-                    return reply.bodyWritten() || reply.status() == STATUS_THROTTLED
-                            ? decodeReply(reply, "receipts")
-                            : Future.failedFuture(new NotWrittenException("HTTP status " + reply.status()));
-                })
-                .map(read -> switch (read) {
-                    case ReadResult.Page page -> createAnswer(page.receipts());
-                    case ReadResult.Throttled throttled -> new SubmitResult.Throttled(throttled.retryAfterMs());
-                    case ReadResult.Failed failed -> new SubmitResult.Unknown(failed.reason());
                 });
+        client.runIfSlow(result, SLOW_SUBMISSION_MS, probe::requestProbe);
         deliverResult(
                 result.otherwise(error -> error instanceof NotWrittenException
                         ? new SubmitResult.NotWritten(String.valueOf(error.getMessage()))
                         : new SubmitResult.Unknown(error.toString())),
                 onResult);
+    }
+
+    private Future<Decoded<SubmitResult>> decodeSubmitReply(Reply reply, List<ByteString> bodies) {
+        if (reply.status() != STATUS_OK || !reply.bodyWritten()) {
+            return Future.succeededFuture(new Decoded<>(classifyRefusal(reply, bodies.size()), true));
+        }
+        refusalBackoff.resetDelay();
+        return decodeReplyForKeys(
+                        reply,
+                        () -> bodies.stream()
+                                .map(body -> Protos.parse(PayoutRequest.parser(), body)
+                                        .getIdempotencyKey())
+                                .toList())
+                .map(read -> new Decoded<>(
+                        switch (read.value()) {
+                            case ReadResult.Page page -> createAnswer(page.receipts());
+                            case ReadResult.Throttled throttled -> new SubmitResult.Throttled(throttled.retryAfterMs());
+                            case ReadResult.Failed failed -> new SubmitResult.Unknown(failed.reason());
+                        },
+                        read.matchesRequest()));
+    }
+
+    private SubmitResult classifyRefusal(Reply reply, int payoutCount) {
+        int status = reply.status();
+        if (status == STATUS_THROTTLED) {
+            return new SubmitResult.Throttled(reply.getRetryAfterMs());
+        }
+        if (status == STATUS_TOO_LARGE) {
+            limits.updateLimits(reply, payoutCount);
+        }
+        if (!reply.bodyWritten()) {
+            if (!ADAPTED_STATUSES.contains(status)) {
+                pacer.pauseRequests(refusalBackoff.increaseDelayMs(), "A submission got " + reply.describeError());
+            }
+            return new SubmitResult.NotWritten(reply.describeError());
+        }
+        return notProcessedStatuses.contains(status)
+                ? new SubmitResult.Rejected(reply.describeError(), CONTENT_STATUSES.contains(status))
+                : new SubmitResult.Unknown(reply.describeError());
+    }
+
+    /** Decodes the reply to a submission or a lookup, which should have receipts only for the keys of {@code getKeys}. */
+    private Future<Decoded<ReadResult>> decodeReplyForKeys(Reply reply, Supplier<Collection<String>> getKeys) {
+        if (reply.status() != STATUS_OK) {
+            return Future.succeededFuture(new Decoded<>(classifyReadFailure(reply), true));
+        }
+        return client.executeBlocking(() -> {
+            ReadResult read = ProviderJson.decodeReceipts(reply.body().getBytes(), "receipts");
+            Set<String> keys = new HashSet<>(getKeys.get());
+            return new Decoded<>(
+                    read,
+                    read instanceof ReadResult.Page page
+                            && page.receipts().stream()
+                                    .allMatch(receipt -> keys.contains(receipt.getIdempotencyKey())));
+        });
     }
 
     private static int computeMaxReplyBytes(List<ByteString> bodies) {
@@ -121,7 +208,7 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         deliverRead(
-                fetchLookup(idempotencyKeys)
+                fetchLookup(idempotencyKeys, "", new ArrayList<>(), new HashSet<>())
                         .recover(error ->
                                 error instanceof ReplyTooLargeException && idempotencyKeys.size() > SAFE_RECEIPT_COUNT
                                         ? fetchLookupInParts(
@@ -132,38 +219,47 @@ public final class HttpBankProvider implements BankProvider {
                 onResult);
     }
 
-    private Future<ReadResult> fetchLookup(List<String> idempotencyKeys) {
-        return client.sendLookup(idempotencyKeys, READ_TIMEOUT_MS, MAX_READ_BYTES)
-                .compose(reply -> decodeReply(reply, "receipts"));
+    /** Follows the lookup's cursors to its end, and adds each page to {@code receipts}. A page alone would prove nothing. */
+    private Future<ReadResult> fetchLookup(
+            List<String> keys, String cursor, List<Receipt> receipts, Set<String> usedCursors) {
+        return client.sendLookup(
+                        keys, cursor, readTimeout, MAX_READ_BYTES, reply -> decodeReplyForKeys(reply, () -> keys))
+                .compose(read -> {
+                    if (!(read instanceof ReadResult.Page page)) {
+                        return Future.succeededFuture(read);
+                    }
+                    receipts.addAll(page.receipts());
+                    if (receipts.stream().mapToLong(Receipt::getSerializedSize).sum() > MAX_READ_BYTES) {
+                        return Future.failedFuture(new ReplyTooLargeException(MAX_READ_BYTES));
+                    }
+                    if (page.nextCursor().isEmpty()) {
+                        return Future.succeededFuture(new ReadResult.Page(receipts, ""));
+                    }
+                    if (!usedCursors.add(page.nextCursor()) || usedCursors.size() > MAX_LOOKUP_PAGES) {
+                        return Future.succeededFuture(new ReadResult.Failed("The pages of the lookup do not end"));
+                    }
+                    return client.sendWithoutPermit(() -> fetchLookup(keys, page.nextCursor(), receipts, usedCursors));
+                });
     }
 
     /** Adds the receipts of each part to {@code receipts}. A part that fails ends the lookup with its result. */
     private Future<ReadResult> fetchLookupInParts(Iterator<List<String>> parts, List<Receipt> receipts) {
-        if (receipts.stream().mapToLong(Receipt::getSerializedSize).sum() > MAX_READ_BYTES) {
-            return Future.failedFuture(new ReplyTooLargeException(MAX_READ_BYTES));
-        }
-        if (!parts.hasNext()) {
-            return Future.succeededFuture(new ReadResult.Page(receipts, ""));
-        }
-        return fetchLookup(parts.next()).compose(read -> {
-            if (!(read instanceof ReadResult.Page page)) {
-                return Future.succeededFuture(read);
-            }
-            receipts.addAll(page.receipts());
-            return fetchLookupInParts(parts, receipts);
-        });
+        return client.sendWithoutPermit(() -> fetchLookup(parts.next(), "", receipts, new HashSet<>()))
+                .compose(read -> read instanceof ReadResult.Page && parts.hasNext()
+                        ? fetchLookupInParts(parts, receipts)
+                        : Future.succeededFuture(read));
     }
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-        deliverRead(fetchLogPage(cursor, logPageSize).compose(reply -> decodeReply(reply, "data")), onResult);
+        deliverRead(fetchLogPage(cursor, logPageSize).compose(this::decodeLogPage), onResult);
     }
 
     private Future<Reply> fetchLogPage(String cursor, int pageSize) {
         logPageSize = pageSize;
         String path = "/v1/receipts?limit=" + pageSize
                 + (cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
-        return client.sendGet(path, READ_TIMEOUT_MS, MAX_READ_BYTES)
+        return client.sendGet(path, readTimeout, MAX_READ_BYTES)
                 .map(reply -> {
                     if (reply.status() == STATUS_OK && reply.body().length() <= MAX_READ_BYTES / PAGE_SIZE_FACTOR) {
                         logPageSize = Math.min(MAX_LOG_PAGE_SIZE, pageSize * PAGE_SIZE_FACTOR);
@@ -171,7 +267,7 @@ public final class HttpBankProvider implements BankProvider {
                     return reply;
                 })
                 .recover(error -> error instanceof ReplyTooLargeException && pageSize > SAFE_RECEIPT_COUNT
-                        ? fetchLogPage(cursor, pageSize / PAGE_SIZE_FACTOR)
+                        ? client.sendWithoutPermit(() -> fetchLogPage(cursor, pageSize / PAGE_SIZE_FACTOR))
                         : Future.failedFuture(error));
     }
 
@@ -190,20 +286,29 @@ public final class HttpBankProvider implements BankProvider {
     }
 
     private void deliverRead(Future<ReadResult> read, Consumer<ReadResult> onResult) {
-        deliverResult(read.otherwise(error -> new ReadResult.Failed(error.toString())), onResult);
+        deliverResult(
+                read.otherwise(error -> new ReadResult.Failed(error.toString())).onSuccess(result -> {
+                    if (result instanceof ReadResult.Failed) {
+                        probe.requestProbe();
+                    }
+                }),
+                onResult);
     }
 
     private <T> void deliverResult(Future<T> result, Consumer<T> onResult) {
         Future<T> _ = result.onSuccess(value -> loop.execute(() -> onResult.accept(value)));
     }
 
-    private Future<ReadResult> decodeReply(Reply reply, String listField) {
-        return switch (reply.status()) {
-            case STATUS_OK ->
-                client.executeBlocking(
-                        () -> ProviderJson.decodeReceipts(reply.body().getBytes(), listField));
-            case STATUS_THROTTLED -> Future.succeededFuture(new ReadResult.Throttled(reply.getRetryAfterMs()));
-            default -> Future.succeededFuture(new ReadResult.Failed("HTTP status " + reply.status()));
-        };
+    private Future<ReadResult> decodeLogPage(Reply reply) {
+        return reply.status() == STATUS_OK
+                ? client.executeBlocking(
+                        () -> ProviderJson.decodeReceipts(reply.body().getBytes(), "data"))
+                : Future.succeededFuture(classifyReadFailure(reply));
+    }
+
+    private static ReadResult classifyReadFailure(Reply reply) {
+        return reply.status() == STATUS_THROTTLED
+                ? new ReadResult.Throttled(reply.getRetryAfterMs())
+                : new ReadResult.Failed(reply.describeError());
     }
 }

@@ -1,15 +1,24 @@
 package dev.payoutdb.server.gateway.http;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
+import dev.payoutdb.server.gateway.BankProvider;
+import io.netty.handler.codec.DateFormatter;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /**
  * One HTTP request and its reply, on one Vert.x context.
@@ -21,6 +30,10 @@ final class ProviderExchange {
     static final int STATUS_TOO_LARGE = 413;
     static final int STATUS_THROTTLED = 429;
 
+    private static final int MAX_ERROR_LENGTH = 300;
+    /** An error may quote an account number, which must not reach a log. */
+    private static final Pattern LONG_NUMBER = Pattern.compile("[0-9](?:[ -]?[0-9]){4,}");
+
     /** {@code bodyWritten} is false if the provider replied to the request's headers alone. */
     record Reply(int status, MultiMap headers, Buffer body, boolean bodyWritten) {
         int getIntHeader(String name) {
@@ -29,8 +42,40 @@ final class ProviderExchange {
             return number == null ? 0 : Math.max(0, number);
         }
 
+        /** Reads seconds or a date. A date is relative to the reply's own, so that the two clocks need not agree. */
         long getRetryAfterMs() {
-            return TimeUnit.SECONDS.toMillis(getIntHeader("Retry-After"));
+            String value = headers.get("Retry-After");
+            if (value == null) {
+                return 0;
+            }
+            Double seconds = Doubles.tryParse(value);
+            long delayMs = seconds != null
+                    ? (long) Math.ceil(seconds * 1_000)
+                    : findDateHeader("Retry-After")
+                            .map(end -> Duration.between(findDateHeader("Date").orElseGet(Instant::now), end)
+                                    .toMillis())
+                            .orElse(0L);
+            return Math.clamp(delayMs, 0, BankProvider.MAX_RETRY_AFTER_MS);
+        }
+
+        private Optional<Instant> findDateHeader(String name) {
+            return Optional.ofNullable(headers.get(name))
+                    .map(DateFormatter::parseHttpDate)
+                    .map(Date::toInstant);
+        }
+
+        boolean closesConnection() {
+            return headers.getAll("Connection").stream()
+                    .anyMatch(value -> Ascii.toLowerCase(value).contains("close"));
+        }
+
+        /** Returns the status and the start of the body, as one line without long numbers. */
+        String describeError() {
+            String text = CharMatcher.javaIsoControl()
+                    .or(CharMatcher.whitespace())
+                    .trimAndCollapseFrom(body.getString(0, Math.min(body.length(), MAX_ERROR_LENGTH)), ' ');
+            return "HTTP status " + status
+                    + (text.isEmpty() ? "" : ": " + LONG_NUMBER.matcher(text).replaceAll("****"));
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.gateway.http.WarmConnectionPool.IdleConnection;
+import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -33,13 +35,26 @@ import java.util.function.Supplier;
  * only to follow a redirect, which is disabled. Thread-safe.
  */
 final class ProviderHttpClient {
-    private static final long SUBMIT_TIMEOUT_MS = 30_000;
+    /** Long, because a late answer settles its payouts, and a timeout leaves them to lookups. */
+    private static final long SUBMIT_TIMEOUT_MS = 120_000;
+
     private static final long REPLENISH_INTERVAL_MS = 100;
+    private static final int MAX_CONNECTION_WAITS = 20;
     private static final int WORKER_THREAD_COUNT = 4;
     /** Bounds the queue of the I/O thread, where a request would age toward its deadline unseen by the gateway. */
     private static final int MAX_UNWRITTEN_REQUESTS = 4;
 
+    /** {@code matchesRequest} is false if the reply may be another request's, so that its connection is not reused. */
+    record Decoded<T>(T value, boolean matchesRequest) {}
+
+    @FunctionalInterface
+    interface ReplyDecoder<T> {
+        Future<Decoded<T>> decodeReply(Reply reply);
+    }
+
     private final BankProviderConfig config;
+    private final ProviderLimits limits;
+    private final RequestPacer pacer;
     private final Vertx vertx;
     private final Context context;
     private final WarmConnectionPool pool;
@@ -49,7 +64,7 @@ final class ProviderHttpClient {
     /** The submissions whose body awaits a status 100. They stop the pulls, like any other unwritten batch. */
     private final AtomicInteger handshakeCount = new AtomicInteger();
 
-    ProviderHttpClient(BankProviderConfig config) {
+    ProviderHttpClient(BankProviderConfig config, ProviderLimits limits, RequestPacer pacer) {
         String scheme = config.url().getScheme();
         checkArgument(
                 ("http".equals(scheme) || "https".equals(scheme))
@@ -57,14 +72,24 @@ final class ProviderHttpClient {
                 "The provider URL must be http://HOST or https://HOST, was %s",
                 config.url());
         this.config = config;
+        this.limits = limits;
+        this.pacer = pacer;
         this.vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
                 .setWorkerPoolSize(WORKER_THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         this.context = vertx.getOrCreateContext();
-        this.pool = new WarmConnectionPool(vertx, config.url());
+        try {
+            this.pool = new WarmConnectionPool(vertx, ConnectOptions.createOptions(vertx, config));
+        } catch (IllegalArgumentException e) {
+            Future<Void> _ = vertx.close();
+            throw e;
+        }
         this.handshake = new ContinueHandshake(vertx);
-        schedulePeriodic(REPLENISH_INTERVAL_MS, pool::replenish);
+        schedulePeriodic(REPLENISH_INTERVAL_MS, () -> {
+            pool.setTestsConnections(handshake.isEnabled());
+            pool.replenish();
+        });
     }
 
     /** Runs {@code task} on the I/O thread, at once and then every {@code intervalMs}, until {@link #close}. */
@@ -76,29 +101,69 @@ final class ProviderHttpClient {
         return context.executeBlocking(work, false);
     }
 
-    boolean hasIdleConnection() {
-        return pool.hasIdleConnection();
+    /** Runs {@code task} if {@code result} is incomplete after {@code delayMs}. */
+    void runIfSlow(Future<?> result, long delayMs, Runnable task) {
+        long timerId = vertx.setTimer(delayMs, _ -> task.run());
+        Future<?> _ = result.onComplete(_ -> vertx.cancelTimer(timerId));
+    }
+
+    /** Returns why no connection could be opened, or an empty string. */
+    String getConnectFailure() {
+        return pool.hasIdleConnection() ? "" : pool.getLastFailure();
+    }
+
+    boolean canSendRead() {
+        return pool.hasIdleConnection() && !pacer.isPaused();
     }
 
     boolean canWriteNow() {
-        return hasIdleConnection() && unwrittenRequestCount.get() < MAX_UNWRITTEN_REQUESTS && handshakeCount.get() == 0;
+        return canSendRead() && unwrittenRequestCount.get() < MAX_UNWRITTEN_REQUESTS && handshakeCount.get() == 0;
     }
 
-    Future<Reply> sendGet(String path, long timeoutMs, int maxReplyBytes) {
-        return sendRead(createOptions(HttpMethod.GET, path), () -> new byte[0], timeoutMs, maxReplyBytes);
+    /** Sends a request for which the gateway has taken no permit, once the rate limit allows it. */
+    <T> Future<T> sendWithoutPermit(Supplier<Future<T>> sendRequest) {
+        long delayMs = pacer.reserveDelayMs();
+        return waitForConnection(delayMs, MAX_CONNECTION_WAITS).compose(_ -> sendRequest.get());
     }
 
-    Future<Reply> sendLookup(List<String> idempotencyKeys, long timeoutMs, int maxReplyBytes) {
+    /** The previous reply may have closed the last idle connection. */
+    private Future<Void> waitForConnection(long delayMs, int remainingWaitCount) {
+        Future<Void> delay = delayMs == 0 ? Future.succeededFuture() : vertx.timer(delayMs);
+        return delay.compose(_ -> pool.hasIdleConnection() || remainingWaitCount == 0
+                ? Future.succeededFuture()
+                : waitForConnection(REPLENISH_INTERVAL_MS, remainingWaitCount - 1));
+    }
+
+    Future<Reply> sendGet(String path, AdaptiveTimeout timeout, int maxReplyBytes) {
+        return sendRead(
+                createOptions(HttpMethod.GET, path),
+                () -> new byte[0],
+                timeout,
+                maxReplyBytes,
+                reply -> Future.succeededFuture(new Decoded<>(reply, true)));
+    }
+
+    <T> Future<T> sendLookup(
+            List<String> idempotencyKeys,
+            String cursor,
+            AdaptiveTimeout timeout,
+            int maxReplyBytes,
+            ReplyDecoder<T> decoder) {
         return sendRead(
                 createOptions(HttpMethod.POST, "/v1/receipts/lookup"),
-                () -> ProviderJson.encodeLookup(idempotencyKeys),
-                timeoutMs,
-                maxReplyBytes);
+                () -> ProviderJson.encodeLookup(idempotencyKeys, cursor),
+                timeout,
+                maxReplyBytes,
+                decoder);
     }
 
     /** A connection that has not just carried a reply may be dead, so there the body waits for a status 100. */
-    Future<Reply> sendSubmission(
-            List<ByteString> bodies, long systemDeadlineNanos, int maxReplyBytes, AsyncWriteGate gate) {
+    <T> Future<T> sendSubmission(
+            List<ByteString> bodies,
+            long systemDeadlineNanos,
+            int maxReplyBytes,
+            AsyncWriteGate gate,
+            ReplyDecoder<T> decoder) {
         Optional<IdleConnection> idle = pool.acquireNewest();
         boolean usesHandshake =
                 handshake.isEnabled() && idle.isPresent() && !idle.get().hasRecentReply();
@@ -112,13 +177,15 @@ final class ProviderHttpClient {
         RequestOptions options = createOptions(HttpMethod.POST, "/v1/submissions")
                 .putHeader("Payout-Count", Integer.toString(bodies.size()));
         // On the I/O thread, the encoding would delay another request between its grant and its write.
-        Future<Buffer> encoded = executeBlocking(() -> Buffer.buffer(ProviderJson.encodeSubmission(bodies)));
+        Future<Buffer> encoded =
+                executeBlocking(() -> Buffer.buffer(ProviderJson.encodeSubmission(bodies, config.sendsMetadata())));
         Future<Void> _ = exchange.getWriteEnded().onComplete(_ -> gate.reportWritten());
-        startExchange(
+        Future<T> result = startExchange(
                 idle,
                 exchange,
                 options,
                 SUBMIT_TIMEOUT_MS,
+                decoder,
                 request -> encoded.compose(body -> {
                     Future<Void> connectionTested = usesHandshake
                             ? handshake.writeHeaders(request, body.length(), systemDeadlineNanos)
@@ -128,32 +195,52 @@ final class ProviderHttpClient {
                             .compose(_ -> gate.requestPermission(context));
                     return exchange.run(request, body, permission);
                 }));
-        return exchange.getResult().andThen(_ -> handshakeEnded.tryComplete());
+        return result.andThen(_ -> handshakeEnded.tryComplete());
     }
 
-    private Future<Reply> sendRead(
-            RequestOptions options, Supplier<byte[]> encodeBody, long timeoutMs, int maxReplyBytes) {
+    private <T> Future<T> sendRead(
+            RequestOptions options,
+            Supplier<byte[]> encodeBody,
+            AdaptiveTimeout timeout,
+            int maxReplyBytes,
+            ReplyDecoder<T> decoder) {
         ProviderExchange exchange = new ProviderExchange(() -> true, maxReplyBytes);
-        startExchange(
-                pool.acquireOldest(),
-                exchange,
-                options,
-                timeoutMs,
-                request -> exchange.run(request, Buffer.buffer(encodeBody.get()), Future.succeededFuture()));
-        return exchange.getResult();
+        long startNanos = System.nanoTime();
+        return startExchange(
+                        pool.acquireOldest(),
+                        exchange,
+                        options,
+                        timeout.getTimeoutMs(),
+                        decoder,
+                        request -> exchange.run(request, Buffer.buffer(encodeBody.get()), Future.succeededFuture()))
+                .andThen(_ -> timeout.recordDuration(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    }
+
+    private void recordReply(Reply reply) {
+        pool.recordReply();
+        limits.updateLimits(reply, 0);
+        if (reply.status() != ProviderExchange.STATUS_OK) {
+            pacer.pauseRequests(reply.getRetryAfterMs(), "The provider sent Retry-After with " + reply.describeError());
+        }
     }
 
     /** Calls {@code runExchange} on the I/O thread, and then releases or discards the connection. */
-    private void startExchange(
+    private <T> Future<T> startExchange(
             Optional<IdleConnection> idle,
             ProviderExchange exchange,
             RequestOptions options,
             long timeoutMs,
+            ReplyDecoder<T> decoder,
             Function<HttpClientRequest, Future<?>> runExchange) {
+        Future<Decoded<T>> decoded = exchange.getResult().compose(reply -> {
+            recordReply(reply);
+            return decoder.decodeReply(reply);
+        });
         if (idle.isEmpty()) {
             exchange.fail(new IOException("No provider connection is idle"));
-            return;
+            return decoded.map(Decoded::value);
         }
+        pacer.recordRequest();
         HttpClientConnection connection = idle.get().connection();
         unwrittenRequestCount.incrementAndGet();
         context.runOnContext(_ -> {
@@ -171,16 +258,20 @@ final class ProviderHttpClient {
             Future<?> _ = connection
                     .request(options)
                     .compose(request -> runExchange.apply(request).mapEmpty())
+                    .onFailure(exchange::fail)
+                    .compose(_ -> decoded)
                     .onComplete(result -> {
                         vertx.cancelTimer(timerId);
-                        if (result.succeeded()) {
+                        if (result.succeeded()
+                                && result.result().matchesRequest()
+                                && !exchange.getResult().result().closesConnection()) {
                             pool.releaseAfterReply(connection);
                         } else {
-                            exchange.fail(result.cause());
                             pool.discard(connection);
                         }
                     });
         });
+        return decoded.map(Decoded::value);
     }
 
     private RequestOptions createOptions(HttpMethod method, String path) {

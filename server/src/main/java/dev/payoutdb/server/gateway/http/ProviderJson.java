@@ -25,13 +25,18 @@ final class ProviderJson {
 
     private ProviderJson() {}
 
-    static byte[] encodeSubmission(List<ByteString> bodies) {
+    static byte[] encodeSubmission(List<ByteString> bodies, boolean includesMetadata) {
         ByteArrayOutputStream output = new ByteArrayOutputStream(bodies.size() * ESTIMATED_PAYOUT_BYTES);
         try (JsonGenerator generator = PayoutJson.FACTORY.createGenerator(output)) {
             generator.writeStartObject();
             generator.writeArrayFieldStart("payouts");
             for (ByteString body : bodies) {
-                PayoutJson.writeRequest(generator, PayoutRequest.parseFrom(body));
+                PayoutRequest payout = PayoutRequest.parseFrom(body);
+                PayoutJson.writeRequest(
+                        generator,
+                        includesMetadata || payout.getMetadataCount() == 0
+                                ? payout
+                                : payout.toBuilder().clearMetadata().build());
             }
             generator.writeEndArray();
             generator.writeEndObject();
@@ -41,12 +46,15 @@ final class ProviderJson {
         return output.toByteArray();
     }
 
-    static byte[] encodeLookup(List<String> idempotencyKeys) {
+    static byte[] encodeLookup(List<String> idempotencyKeys, String cursor) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator generator = PayoutJson.FACTORY.createGenerator(output)) {
             generator.writeStartObject();
             generator.writeFieldName("idempotency_keys");
             generator.writeArray(idempotencyKeys.toArray(String[]::new), 0, idempotencyKeys.size());
+            if (!cursor.isEmpty()) {
+                generator.writeStringField("cursor", cursor);
+            }
             generator.writeEndObject();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode the request", e);
@@ -62,6 +70,7 @@ final class ProviderJson {
         try (JsonParser parser = PayoutJson.FACTORY.createParser(json)) {
             List<Receipt> receipts = null;
             String nextCursor = "";
+            boolean hasMore = false;
             parser.nextToken();
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 JsonToken token = parser.nextToken();
@@ -73,8 +82,12 @@ final class ProviderJson {
                 } else if (name.equals("next_cursor") && token.isScalarValue()) {
                     nextCursor = parser.getValueAsString("");
                 } else {
+                    hasMore |= name.equals("next_cursor") || (name.equals("has_more") && token == JsonToken.VALUE_TRUE);
                     parser.skipChildren();
                 }
+            }
+            if (hasMore && nextCursor.isEmpty()) {
+                return new ReadResult.Failed("The reply announces more receipts, but has no usable next_cursor");
             }
             return receipts == null
                     ? new ReadResult.Failed("The reply has no array named " + listField)

@@ -12,6 +12,9 @@ final class ProviderLimits {
     /** Half of a size that got a 413 although it was within the stated one, as under a byte limit. Guarded by this. */
     private int inferredRequestSize = Integer.MAX_VALUE;
 
+    /** The rate that the provider last stated, or 0. Guarded by this. */
+    private int statedRate;
+
     ProviderLimits(Limits configured) {
         this.configured = configured;
         this.limits = configured;
@@ -28,7 +31,9 @@ final class ProviderLimits {
         if (rejectedSize > 0 && rejectedSize <= statedRequestSize) {
             inferredRequestSize = Math.clamp(rejectedSize / 2, 1, inferredRequestSize);
         }
-        int statedRate = reply.getIntHeader("Max-Requests-Per-Second");
+        if (reply.headers().contains("Max-Requests-Per-Second")) {
+            statedRate = reply.getIntHeader("Max-Requests-Per-Second");
+        }
         int configuredRate = configured.maxRequestsPerSecond();
         limits = new Limits(
                 Math.min(configured.maxPayoutsPerRequest(), Math.min(statedRequestSize, inferredRequestSize)),

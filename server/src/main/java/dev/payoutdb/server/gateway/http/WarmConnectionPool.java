@@ -1,13 +1,13 @@
 package dev.payoutdb.server.gateway.http;
 
+import com.google.common.base.Throwables;
+import dev.payoutdb.server.gateway.Backoff;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.net.ClientSSLOptions;
-import java.net.URI;
+import java.net.ConnectException;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,14 @@ final class WarmConnectionPool {
     private static final Logger LOG = LoggerFactory.getLogger(WarmConnectionPool.class);
     private static final int SPARE_CONNECTIONS = 6;
     private static final int MAX_CONNECTIONS = 128;
-    private static final long CONNECT_TIMEOUT_MS = 2_000;
+    private static final long MIN_RETRY_DELAY_MS = 100;
+    private static final long MAX_RETRY_DELAY_MS = 10_000;
+    /** An attempt that fails before the TLS handshake costs the provider almost nothing. */
+    private static final long MAX_UNREACHABLE_RETRY_DELAY_MS = 1_000;
+    /** A server that closes a new connection this soon has refused it, as TLS 1.3 does with a client certificate. */
+    private static final long MIN_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    /** Applies if a submission tests its connection first. It is below the idle timeouts of common load balancers. */
+    private static final long MAX_TESTED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(50);
     /**
      * A server that closes an idle connection while a submission is being written leaves its payouts uncertain. So the
      * pool closes first: this is below the 5 s that the shortest common keep-alive timeouts have.
@@ -42,9 +50,6 @@ final class WarmConnectionPool {
 
     /** {@code hasReplied} is false for a new connection, which the kernel of a dead server may have accepted. */
     record IdleConnection(HttpClientConnection connection, long idleSinceNanos, boolean hasReplied) {
-        boolean isStale() {
-            return System.nanoTime() - idleSinceNanos > MAX_IDLE_NANOS;
-        }
 
         boolean hasRecentReply() {
             return hasReplied && System.nanoTime() - idleSinceNanos < RECENT_REPLY_NANOS;
@@ -56,21 +61,33 @@ final class WarmConnectionPool {
     private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
     private final Set<HttpClientConnection> openConnections = new HashSet<>();
     private int connectingCount;
-    private boolean connectFailing;
+    private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+    private long nextConnectAtNanos = System.nanoTime();
+    private volatile long maxIdleNanos = MAX_IDLE_NANOS;
+    private volatile String lastFailure = "";
 
-    /** For an https URL, the server's certificate and host name are verified against the JDK's trust store. */
-    WarmConnectionPool(Vertx vertx, URI url) {
-        boolean tls = url.getScheme().equals("https");
+    WarmConnectionPool(Vertx vertx, HttpConnectOptions connectOptions) {
         this.client = vertx.createHttpClient();
-        this.connectOptions = new HttpConnectOptions()
-                .setProtocolVersion(HttpVersion.HTTP_1_1)
-                .setHost(url.getHost())
-                .setPort(url.getPort() >= 0 ? url.getPort() : tls ? 443 : 80)
-                .setSsl(tls)
-                .setConnectTimeout(CONNECT_TIMEOUT_MS);
-        if (tls) {
-            connectOptions.setSslOptions(new ClientSSLOptions().setHostnameVerificationAlgorithm("HTTPS"));
-        }
+        this.connectOptions = connectOptions;
+    }
+
+    void setTestsConnections(boolean testsConnections) {
+        maxIdleNanos = testsConnections ? MAX_TESTED_IDLE_NANOS : MAX_IDLE_NANOS;
+    }
+
+    /** Returns why a connection failed since the last reply, or an empty string. Any thread may call it. */
+    String getLastFailure() {
+        return lastFailure;
+    }
+
+    void recordReply() {
+        backoff.resetDelay();
+        nextConnectAtNanos = System.nanoTime();
+        lastFailure = "";
+    }
+
+    private boolean isStale(IdleConnection idle) {
+        return System.nanoTime() - idle.idleSinceNanos() > maxIdleNanos;
     }
 
     boolean hasIdleConnection() {
@@ -87,9 +104,9 @@ final class WarmConnectionPool {
         return acquire(idleConnections::pollFirst);
     }
 
-    private static Optional<IdleConnection> acquire(Supplier<@Nullable IdleConnection> poll) {
+    private Optional<IdleConnection> acquire(Supplier<@Nullable IdleConnection> poll) {
         for (IdleConnection idle = poll.get(); idle != null; idle = poll.get()) {
-            if (!idle.isStale()) {
+            if (!isStale(idle)) {
                 return Optional.of(idle);
             }
             Future<Void> _ = idle.connection().close();
@@ -114,16 +131,19 @@ final class WarmConnectionPool {
         Future<Void> _ = connection.shutdown(0, TimeUnit.MILLISECONDS);
     }
 
-    /** Closes stale connections, and opens others until there are enough spare ones. */
+    /** Closes stale connections, and opens others until there are enough spare ones. After a failure it opens one at a time. */
     void replenish() {
         for (IdleConnection idle : List.copyOf(idleConnections)) {
-            if (idle.isStale() && idleConnections.remove(idle)) {
+            if (isStale(idle) && idleConnections.remove(idle)) {
                 Future<Void> _ = idle.connection().close();
             }
         }
-        int missingCount =
-                Math.min(SPARE_CONNECTIONS - idleConnections.size(), MAX_CONNECTIONS - openConnections.size())
-                        - connectingCount;
+        if (System.nanoTime() - nextConnectAtNanos < 0) {
+            return;
+        }
+        int spareCount = backoff.hasFailures() ? 1 : SPARE_CONNECTIONS;
+        int missingCount = Math.min(spareCount - idleConnections.size(), MAX_CONNECTIONS - openConnections.size())
+                - connectingCount;
         for (int index = 0; index < missingCount; index++) {
             connectingCount++;
             Future<?> _ = client.connect(connectOptions).onComplete(this::addConnection, this::handleConnectFailure);
@@ -132,21 +152,41 @@ final class WarmConnectionPool {
 
     private void addConnection(HttpClientConnection connection) {
         connectingCount--;
-        connectFailing = false;
+        ReplyFilter.addToConnection(connection);
         openConnections.add(connection);
-        connection.exceptionHandler(error -> LOG.debug("A provider connection failed", error));
+        IdleConnection unused = new IdleConnection(connection, System.nanoTime(), false);
+        connection.exceptionHandler(error -> {
+            LOG.debug("A provider connection failed", error);
+            if (Throwables.getRootCause(error) instanceof SSLException cause) {
+                recordFailure(cause.toString(), MAX_RETRY_DELAY_MS);
+            }
+        });
         connection.closeHandler(_ -> {
             openConnections.remove(connection);
+            if (idleConnections.remove(unused) && System.nanoTime() - unused.idleSinceNanos() < MIN_LIFETIME_NANOS) {
+                recordFailure("The server closed a new connection", MAX_RETRY_DELAY_MS);
+            }
             idleConnections.removeIf(idle -> idle.connection().equals(connection));
         });
-        releaseUnused(new IdleConnection(connection, System.nanoTime(), false));
+        releaseUnused(unused);
     }
 
     private void handleConnectFailure(Throwable error) {
         connectingCount--;
-        if (!connectFailing) {
-            LOG.warn("Cannot connect to the provider: {}", error.toString());
+        recordFailure(
+                Throwables.getRootCause(error).toString(),
+                error instanceof ConnectException ? MAX_UNREACHABLE_RETRY_DELAY_MS : MAX_RETRY_DELAY_MS);
+    }
+
+    /** Connections that were opened together fail together, and count as one failure. */
+    private void recordFailure(String failure, long maxDelayMs) {
+        if (lastFailure.isEmpty()) {
+            LOG.warn("Cannot connect to the provider: {}", failure);
         }
-        connectFailing = true;
+        if (System.nanoTime() - nextConnectAtNanos >= 0) {
+            lastFailure = failure;
+            nextConnectAtNanos =
+                    System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(maxDelayMs, backoff.increaseDelayMs()));
+        }
     }
 }

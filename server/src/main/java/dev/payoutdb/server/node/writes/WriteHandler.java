@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutWrite;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.WriteReply;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.proto.WriteResult.Outcome;
@@ -196,12 +197,8 @@ public final class WriteHandler {
 
     private WriteResult compareWithExisting(String key, ByteString body) {
         StoredPayout existing = state.getPayout(key);
-        // A payout that is known only from its receipt has the request hash of the provider's echo.
         boolean isSame = existing.getEvidence().getRequestHash().equals(RequestHash.compute(body))
-                || (existing.getEvidence().getForcedLedgerEpoch() != 0
-                        && existing.getEvidence()
-                                .getPaymentHash()
-                                .equals(PaymentHash.compute(Protos.parse(PayoutRequest.parser(), body))));
+                || matchesEcho(existing, body);
         return createResult(isSame ? Outcome.REPLAYED : Outcome.CONFLICT)
                 .setPayout(existing)
                 .build();
@@ -242,5 +239,17 @@ public final class WriteHandler {
         OpenRequest completed = requireNonNull(openRequests.remove(requestNumber));
         openRequestBytes -= completed.request().getSerializedSize();
         context.send(completed.router(), reply);
+    }
+
+    /** A payout that is known only from its receipt has the provider's echo, which may lack the metadata or respell the name. */
+    private static boolean matchesEcho(StoredPayoutOrBuilder existing, ByteString body) {
+        if (existing.getEvidence().getForcedLedgerEpoch() == 0
+                || existing.getBody().isEmpty()) {
+            return false;
+        }
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), body);
+        PayoutRequest echo = Protos.parse(PayoutRequest.parser(), existing.getBody());
+        return PaymentHash.compute(request).equals(PaymentHash.compute(echo))
+                && request.getReference().equalsIgnoreCase(echo.getReference());
     }
 }

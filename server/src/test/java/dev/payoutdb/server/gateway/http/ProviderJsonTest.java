@@ -18,7 +18,8 @@ class ProviderJsonTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            "paid"                | "returned"      | k1 | r1 | result
+            "paid"                | "pending"       | k1 | r1 | result
+            "paid"                | "returned"      | k1 | r1 | returned_receipt_id
             5                     | "5"             | k1 | r1 | amount_minor
             5                     | 0               | k1 | r1 | amount_minor
             "holder_name"         | "iban"          | k1 | r1 | iban
@@ -42,6 +43,24 @@ class ProviderJsonTest {
         Receipt receipt = decodeBetweenValidReceipts(
                 VALID_RECEIPT.replace("\"paid\"", "\"returned\", \"replaces\": " + replaces));
         assertThat(receipt.getMayBeReplacement()).isEqualTo(expected);
+    }
+
+    @Test
+    void readsTheCodesOfDeclinesAndReturns() {
+        ReadResult.Page page = (ReadResult.Page) decodePage("{\"data\": [%s, %s]}"
+                .formatted(
+                        VALID_RECEIPT.replace("\"paid\"", "\"declined\", \"code\": \"R03\""),
+                        VALID_RECEIPT.replace(
+                                "\"paid\"", "\"returned\", \"code\": \"R02\", \"returned_receipt_id\": \"r0\"")));
+        assertThat(page.receipts()).extracting(Receipt::getCode).containsExactly("R03", "R02");
+        assertThat(page.receipts()).extracting(Receipt::getReturnedReceiptId).containsExactly("", "r0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"has_more, true", "next_cursor, {}"})
+    void failsAnIncompletePageWithoutACursor(String name, String value) {
+        assertThat(decodePage("{\"data\": [], \"%s\": %s}".formatted(name, value)))
+                .isInstanceOf(ReadResult.Failed.class);
     }
 
     @Test

@@ -1,0 +1,80 @@
+package dev.payoutdb.server.gateway;
+
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
+
+/** Tells operators why one gateway sends little or nothing to one provider. */
+final class ProviderConditions {
+    private static final String SUBJECT = "bank";
+    /** Shorter interruptions are ordinary, such as a reconnection. */
+    private static final long REPORT_DELAY_MS = 5_000;
+
+    private final String gatewayName;
+    private final BankProvider provider;
+    private final RequestLimiter limiter;
+    private final BatchSender sender;
+    private long nowMs;
+    private long lastReadyAtMs;
+
+    ProviderConditions(
+            String gatewayName, BankProvider provider, RequestLimiter limiter, BatchSender sender, long nowMs) {
+        this.gatewayName = gatewayName;
+        this.provider = provider;
+        this.limiter = limiter;
+        this.sender = sender;
+        this.nowMs = nowMs;
+        this.lastReadyAtMs = nowMs;
+    }
+
+    void advanceTo(long timeMs) {
+        nowMs = timeMs;
+        lastReadyAtMs = provider.isReady() ? timeMs : lastReadyAtMs;
+    }
+
+    /** Adds the conditions. Those that stop payments get {@code stopSeverity}. */
+    void reportConditions(Conditions.Sink sink, Severity stopSeverity) {
+        if (sender.getRefusalChecks().isContradicted()) {
+            sink.add(
+                    "bank_processed_refused_request",
+                    Severity.CRITICAL,
+                    SUBJECT,
+                    "It processed a request that it had refused, so %s no longer sends refused payouts again, and they become uncertain."
+                            .formatted(gatewayName),
+                    "Have the bank correct that, or correct provider.not_processed_statuses. Then restart the gateway.");
+        }
+        if (sender.getBreaker().isFailing()) {
+            sink.add(
+                    "bank_circuit_open",
+                    stopSeverity,
+                    SUBJECT,
+                    "Submissions of %s fail, so it sends only single payouts as probes. The last error: %s"
+                            .formatted(gatewayName, sender.getBreaker().getLastError()),
+                    "Ask the bank about the error. Sending resumes by itself.");
+        }
+        if (limiter.getThrottledDurationMs() >= REPORT_DELAY_MS) {
+            sink.add(
+                    "bank_throttling",
+                    stopSeverity,
+                    SUBJECT,
+                    "It throttles every request of %s (HTTP 429). The next attempt is within %d min."
+                            .formatted(gatewayName, 1 + limiter.getWaitMs() / 60_000),
+                    "Ask the bank for a higher quota. Sending resumes by itself.");
+        } else if (nowMs - lastReadyAtMs >= REPORT_DELAY_MS) {
+            sink.add(
+                    "bank_unavailable",
+                    stopSeverity,
+                    SUBJECT,
+                    "It is unavailable to %s: %s".formatted(gatewayName, provider.getUnreadyReason()),
+                    "Check the bank, the network path to it, provider.url and the bank credential.");
+        }
+        if (sender.getOldestRequestAgeMs(nowMs) >= REPORT_DELAY_MS) {
+            sink.add(
+                    "bank_slow",
+                    Severity.WARNING,
+                    SUBJECT,
+                    "It takes more than %d s to answer %s, which limits the sending rate."
+                            .formatted(REPORT_DELAY_MS / 1_000, gatewayName),
+                    "Wait. Unanswered payouts show as uncertain until the answer arrives.");
+        }
+    }
+}
