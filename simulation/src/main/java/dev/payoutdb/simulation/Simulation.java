@@ -71,6 +71,7 @@ public final class Simulation {
 
         public static Mode forSeed(long seed) {
             return switch (Math.floorMod(seed, 10)) {
+                case 6 -> Math.floorMod(seed, 20) < 10 ? RESTORE : UNDECLARED_RESTORE;
                 case 7 -> PROVIDER_BOUND;
                 case 8 -> SITE_LOSS;
                 case 9 -> FORCED_FAILOVER;

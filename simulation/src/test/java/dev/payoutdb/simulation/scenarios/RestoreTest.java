@@ -1,0 +1,294 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.History;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.ClusterImage;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Session;
+import java.util.List;
+
+/** Clusters that start from a backup or from old disks. The bank itself fails a test at a key's second arrival. */
+class RestoreTest extends ForcedScenario {
+    /** Lets a follower write its applied state to its store. */
+    private static final long STATE_WRITE_MS = 3_000;
+
+    private ClusterImage copyAllDisks() {
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        return image;
+    }
+
+    private ShardBackup createBackup(int shard) {
+        cluster.runFor(STATE_WRITE_MS);
+        return ShardBackup.create(cluster.getNodes(shard).getLast());
+    }
+
+    private void restoreBackups(ShardBackup... backups) {
+        ShardBackup.restoreCluster(cluster, List.of(backups));
+        awaitPromotionAfter(cluster::healAll);
+        awaitRestoreEpochs();
+    }
+
+    private void awaitRestoreEpochs() {
+        for (int shard : cluster.getShards()) {
+            runUntil(
+                    "a restore epoch starts",
+                    () -> cluster.getModel(shard)
+                                    .getLedgers()
+                                    .lastEntry()
+                                    .getValue()
+                                    .getStart()
+                                    .getCause()
+                            == PromotionCause.RESTORE);
+        }
+        cluster.runFor(3_000);
+    }
+
+    private String writeUnsentPayout(PayoutRequest request) {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        return write(createSession(), request);
+    }
+
+    private PayoutRequest payNewPayout(Session session) {
+        PayoutRequest request = createRequest();
+        awaitReceipts(List.of(write(session, request)));
+        return request;
+    }
+
+    private History getHistoryId() {
+        return cluster.getPrimary(0).getNode().getState().getHeader().getHistory();
+    }
+
+    @SeededTest
+    void detectsOldDisksByTheReceiptOfALostPayout(long seed) {
+        start(seed);
+        ClusterImage image = copyAllDisks();
+        Session lostSession = createSession();
+        PayoutRequest lost = payNewPayout(lostSession);
+
+        image.restoreDisks();
+        cluster.healAll();
+        awaitRestoreEpochs();
+
+        assertRefused(tryWrite(createSession(), lost));
+        assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
+        confirmAndSignOff();
+        assertThat(readPayout(write(createSession(), lost)).getGapStatus()).isEqualTo(GapStatus.RECONSTRUCTED);
+    }
+
+    @SeededTest
+    void detectsOldDisksByTheReceiptOfAPayoutThatLooksUnsent(long seed) {
+        start(seed);
+        String key = writeUnsentPayout(createRequest());
+        ClusterImage image = copyAllDisks();
+        awaitReceipts(List.of(key));
+
+        image.restoreDisks();
+        cluster.healAll();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void keepsTheBlockerWhenTheFirstPrimaryDiesDuringItsScan(long seed) {
+        start(seed);
+        ClusterImage image = copyAllDisks();
+        Session lostSession = createSession();
+        PayoutRequest lost = payNewPayout(lostSession);
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        cluster.runFor(OBSERVATION_MS);
+        assertRefused(tryRead(createSession(), lost.getIdempotencyKey(), ZERO_BUDGET));
+        // These writes use the epoch and the position of the lost session's token again.
+        writePayouts(10);
+        write(createSession(), lost);
+
+        awaitPromotionAfter(cluster.getPrimary(0)::destroy);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(getNewestLedger().getStart().getAssumption()).isEqualTo(SealAssumption.NO_ASSUMPTION);
+        assertThat(bank.getReceipts()).hasSize(1);
+        reads.remove();
+
+        awaitRestoreEpochs();
+        assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
+        confirmAndSignOff();
+        assertThat(countPath("fetch.diverged")).isZero();
+    }
+
+    @SeededTest
+    void detectsOldDisksByTheEpochThatAGatewayRemembers(long seed) {
+        start(seed);
+        ClusterImage image = new ClusterImage(
+                cluster,
+                cluster.findMachines(machine -> !List.of(ProcessKind.GATEWAY, ProcessKind.ROUTER)
+                        .contains(machine.getSpec().kind())));
+        awaitPromotionAfter(cluster::healAll);
+        for (int count = 0; count < 2; count++) {
+            cluster.runFor(3_000);
+            awaitPromotionAfter(() -> operator.switchOver(0, ""));
+        }
+        cluster.runFor(1_000);
+
+        image.restoreDisks();
+        cluster.healAll();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void needsNoOperatorAfterAPowerCutWithAnOpenBatch(long seed) {
+        start(seed);
+        network.dropPackets(packet -> packet.hasKind(MessageCase.BATCH_REPORT));
+        String key = payNewPayout(createSession()).getIdempotencyKey();
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        awaitPromotionAfter(cluster::healAll);
+
+        awaitSignOff();
+        assertThat(getNewestLedger().getStart().getAssumption()).isEqualTo(SealAssumption.RESTARTED_WITNESSES);
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void waitsForAnOperatorIfTheSealNeededAnEmptyWitness(long seed) {
+        start(seed);
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        restart(getWitness(Site.CENTRAL));
+
+        awaitPromotionAfter(getWitness(Site.EAST)::start);
+        String key = writePayout();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(getNewestLedger().getStart().getAssumption()).isEqualTo(SealAssumption.EMPTY_WITNESS);
+        assertThat(getNewestLedger().isReadyForSignOff()).isTrue();
+        assertThat(bank.findReceipt(key)).isNull();
+    }
+
+    @SeededTest
+    void assumesNothingWithOneEmptyWitnessAndALostPrimary(long seed) {
+        start(seed);
+        stallReplication();
+        String key = writeUnsentPayout(createRequest());
+        firstPrimary.destroy();
+        getWitness(Site.CENTRAL).destroy();
+
+        awaitPromotionAfter(getWitness(Site.CENTRAL)::start);
+
+        awaitSignOff();
+        assertThat(getNewestLedger().getStart().getAssumption()).isEqualTo(SealAssumption.NO_ASSUMPTION);
+        assertThat(getNewestLedger().getKeys()).containsExactly(key);
+    }
+
+    @SeededTest
+    void waitsForTheFenceAfterARestoreAlthoughTheReceiptLogIsClean(long seed) {
+        start(seed);
+        String key = writeUnsentPayout(createRequest());
+        ShardBackup backup = createBackup(0);
+        bank.setFaults(BankFaults.createHeldRequests(120_000));
+        setBankConnected(true);
+        runUntil("the bank holds the request", () -> !bank.isSettled());
+
+        restoreBackups(backup);
+        operator.signOff(0, getModel().getEpoch());
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(getNewestLedger().isSignedOff()).isFalse();
+        assertThat(bank.findReceipt(key)).isNull();
+        cluster.runUntil("the held request arrives", 120_000, bank::isSettled);
+        confirmAndSignOff();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void rebuildsAClaimThatIsOlderInOneShardsBackupThanItsPayoutInAnother(long seed) {
+        start(seed, new ClusterConfig().setShardCount(3));
+        ShardBackup withoutClaim = createBackup(0);
+        PayoutRequest pending = clients.createRequest(1, 0);
+        writeUnsentPayout(pending);
+        PayoutRequest otherAccount = clients.createRequest(2, 0).toBuilder()
+                .setIdempotencyKey(pending.getIdempotencyKey())
+                .build();
+
+        restoreBackups(withoutClaim, createBackup(1), createBackup(2));
+
+        assertRefused(tryWrite(createSession(), otherAccount));
+        confirmAndSignOff();
+        assertError(tryWrite(createSession(), otherAccount), ErrorCode.IDEMPOTENCY_CONFLICT);
+    }
+
+    @SeededTest
+    void givesEachRestoreOfOneBackupItsOwnEpochAndHistory(long seed) {
+        start(seed);
+        ShardBackup backup = createBackup(0);
+        History original = getHistoryId();
+        restoreBackups(backup);
+        confirmAndSignOff();
+        awaitPromotionAfter(() -> operator.switchOver(0, ""));
+        Session lostSession = createSession();
+        PayoutRequest lost = payNewPayout(lostSession);
+        long lostEpoch = getModel().getEpoch();
+        History first = getHistoryId();
+
+        restoreBackups(backup);
+
+        assertThat(getModel().getEpoch()).isGreaterThan(lostEpoch);
+        assertThat(List.of(original.getId(), first.getId(), getHistoryId().getId()))
+                .doesNotHaveDuplicates();
+        assertThat(getHistoryId().getParentId()).isEqualTo(original.getId());
+        confirmAndSignOff();
+        assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
+        awaitState(write(createSession(), lost), PayoutState.PAID);
+    }
+
+    @SeededTest
+    void startsFromTheOneRestoredNodeBesideEmptyOnes(long seed) {
+        start(seed);
+        String key = writeUnsentPayout(createRequest());
+        ShardBackup.restoreCluster(cluster, List.of(createBackup(0)));
+        cluster.getNodes(0).stream().filter(node -> !node.equals(westReplica)).forEach(Machine::destroy);
+        cluster.getOtherMachines(List.of(westReplica)).forEach(Machine::start);
+        cluster.runFor(2 * TIMEOUT_MS);
+
+        cluster.healAll();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void ignoresANodeThatWasRestoredIntoARunningCluster(long seed) {
+        start(seed);
+        ShardBackup backup = createBackup(0);
+        String key = writePayout();
+
+        backup.restoreNode(eastReplica);
+        eastReplica.start();
+        assertNoPromotion();
+        awaitPromotionAfter(firstPrimary::crash);
+
+        assertThat(getNewestLedger().isForced()).isFalse();
+        awaitState(key, PayoutState.PAID);
+        eastReplica.destroy();
+    }
+}
