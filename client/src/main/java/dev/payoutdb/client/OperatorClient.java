@@ -228,7 +228,7 @@ public final class OperatorClient {
                 new SessionTokens());
     }
 
-    /** A pause that a concurrent resume or a promotion has overtaken is sent again, because paused is the safe state. */
+    /** Stops the shard's sending. It wins against a concurrent resume, because paused is the safe state. */
     public OutboxState pauseOutbox(int shard, String reason) {
         for (int attempt = 1; ; attempt++) {
             try {
@@ -241,16 +241,21 @@ public final class OperatorClient {
         }
     }
 
-    /** Lifts the present pause. It fails with {@code version_conflict} rather than undo one that was sent after this call. */
+    /** Reads the shard's latest pause, and lifts that one. No retry lifts a later pause. */
     public OutboxState resumeOutbox(int shard, String reason) {
-        return resumeOutbox(shard, reason, System.nanoTime());
+        long version = readBeforeWrite(
+                () -> executor.readAvailable("/v1/shards/" + shard, PauseState.class, PauseState::pauseVersion));
+        return resumeOutbox(shard, version, reason);
     }
 
-    /** As {@link #resumeOutbox(int, String)}, for a resume that was decided at the {@link System#nanoTime} {@code decidedAtNanos}. */
+    /** As {@link #resumeOutbox(int, String)}. {@code decidedAtNanos} is ignored. */
     public OutboxState resumeOutbox(int shard, String reason, long decidedAtNanos) {
-        String path = "/v1/shards/" + shard;
-        long version = readBeforeWrite(() -> executor.readAvailable(path, PauseState.class, PauseState::pauseVersion));
-        return postOrderedAction(path + "/outbox/resume", reason, version, decidedAtNanos, OutboxState.class);
+        return resumeOutbox(shard, reason);
+    }
+
+    /** Lifts the pause that has {@code pauseVersion}, and fails with {@code version_conflict} if there is a later one. */
+    public OutboxState resumeOutbox(int shard, long pauseVersion, String reason) {
+        return postVersionedAction("/v1/shards/" + shard + "/outbox/resume", reason, pauseVersion, OutboxState.class);
     }
 
     /** Moves the primary role without a gap, to {@code target} or by default to the standby. */
@@ -321,25 +326,24 @@ public final class OperatorClient {
                 .data();
     }
 
-    /** It fails with {@code version_conflict} rather than undo a withdrawal that was sent after this call. */
+    /** It fails with {@code version_conflict} rather than undo a withdrawal that follows its read of the site. */
     public Site declareSiteLost(String site, String reason) {
         return declareSite(site, "declare-lost", reason);
     }
 
-    /** It fails with {@code version_conflict} rather than undo a declaration that was sent after this call. */
+    /** It fails with {@code version_conflict} rather than undo a declaration that follows its read of the site. */
     public Site declareSiteRestored(String site, String reason) {
         return declareSite(site, "declare-restored", reason);
     }
 
     private Site declareSite(String site, String operation, String reason) {
-        long decidedAtNanos = System.nanoTime();
         String path = "/v1/sites/" + ApiRequest.encode(site) + "/" + operation;
         long version = readBeforeWrite(this::listSites).stream()
                 .filter(candidate -> candidate.site().equals(site))
                 .mapToLong(Site::version)
                 .findFirst()
                 .orElse(0);
-        return postOrderedAction(path, reason, version, decidedAtNanos, Site.class);
+        return postVersionedAction(path, reason, version, Site.class);
     }
 
     /** Lists the operator actions of {@code shard}, or of all shards if it is null. */
@@ -365,10 +369,8 @@ public final class OperatorClient {
         return postBody(path, Map.of("reason", reason), type);
     }
 
-    /** {@code elapsed_ms} covers the time before {@code version} was read, and the version covers every attempt after it. */
-    private <T> T postOrderedAction(String path, String reason, long version, long decidedAtNanos, Class<T> type) {
-        long elapsedMs = (System.nanoTime() - decidedAtNanos + 999_999) / 1_000_000;
-        return postBody(path, Map.of("reason", reason, "expected_version", version, "elapsed_ms", elapsedMs), type);
+    private <T> T postVersionedAction(String path, String reason, long version, Class<T> type) {
+        return postBody(path, Map.of("reason", reason, "expected_version", version), type);
     }
 
     /** Lets the witnesses' {@code value} of {@code field} replace the one that was in force before a forced failover or a restore. */

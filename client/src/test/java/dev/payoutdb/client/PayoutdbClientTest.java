@@ -117,16 +117,10 @@ class PayoutdbClientTest {
                 CONNECTION_CLOSED,
                 new Reply(200, "{\"shard\": 0, \"outbox_paused\": false}", "t")));
         try (PayoutdbClient client = new PayoutdbClient(options)) {
-            long decidedAtNanos = System.nanoTime() - Duration.ofSeconds(5_000).toNanos();
-            assertThat(client.createOperatorClient()
-                            .resumeOutbox(0, "Done", decidedAtNanos)
-                            .outboxPaused())
+            assertThat(client.createOperatorClient().resumeOutbox(0, "Done").outboxPaused())
                     .isFalse();
         }
-        assertThat(bodies.get(2))
-                .contains("\"expected_version\":17")
-                .containsPattern("\"elapsed_ms\":5\\d{6}\\b")
-                .isEqualTo(bodies.get(3));
+        assertThat(bodies.get(2)).contains("\"expected_version\":17").isEqualTo(bodies.get(3));
     }
 
     @Test

@@ -25,18 +25,18 @@ public final class OutboxCommand {
         @Mixin
         ReasonOption reason;
 
-        abstract OutboxState changeOutbox(OperatorClient operator, int shard, long startedAtNanos);
+        abstract OutboxState changeOutbox(OperatorClient operator, int shard);
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
-            long startedAtNanos = System.nanoTime();
+
             return BulkAction.run(
                     terminal,
                     json,
                     selection.selectShards(operator),
                     shard -> "shard " + shard.shard(),
-                    shard -> changeOutbox(operator, shard.shard(), startedAtNanos),
+                    shard -> changeOutbox(operator, shard.shard()),
                     state -> state.outboxPaused() ? "outbox paused" : "outbox resumed");
         }
     }
@@ -46,7 +46,7 @@ public final class OutboxCommand {
             description = "Stop sending. Payouts are still accepted, and committed batches are still sent.")
     static final class PauseCommand extends ChangeCommand {
         @Override
-        OutboxState changeOutbox(OperatorClient operator, int shard, long startedAtNanos) {
+        OutboxState changeOutbox(OperatorClient operator, int shard) {
             return operator.pauseOutbox(shard, reason.text);
         }
     }
@@ -54,8 +54,8 @@ public final class OutboxCommand {
     @Command(name = "resume", description = "Undo a pause. A ledger that is not signed off still holds the outbox.")
     static final class ResumeCommand extends ChangeCommand {
         @Override
-        OutboxState changeOutbox(OperatorClient operator, int shard, long startedAtNanos) {
-            return operator.resumeOutbox(shard, reason.text, startedAtNanos);
+        OutboxState changeOutbox(OperatorClient operator, int shard) {
+            return operator.resumeOutbox(shard, reason.text);
         }
     }
 }

@@ -1,4 +1,4 @@
 package dev.payoutdb.client.model;
 
 /** Whether an operator has paused a shard's outbox. */
-public record OutboxState(int shard, boolean outboxPaused) {}
+public record OutboxState(int shard, boolean outboxPaused, long pauseVersion) {}

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.coordinator;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ClusterRecords;
 import dev.payoutdb.core.proto.CoordinatorReply;
@@ -15,9 +14,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.protocol.RecordReplica;
 import io.micrometer.core.instrument.Gauge;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,14 +28,11 @@ public final class Coordinator {
 
     private static final long SITE_POLL_INTERVAL_MS = 500;
 
-    private record SiteObservation(DeclareSite siteRecord, long observedAtMs) {}
-
-    private final Map<String, SiteObservation> siteObservations = new HashMap<>();
     private final Environment environment;
     private final CoordinationStore store;
     private final ReadBatcher localReads;
     private final ReadBatcher quorumReads;
-    private volatile long lostSiteCount;
+    private volatile List<DeclareSite> lostSites = List.of();
 
     private final RecordReplica records;
 
@@ -61,20 +55,19 @@ public final class Coordinator {
         records.start();
         environment.conditions().addSource(this::reportLostSites);
         pollSites();
-        Gauge.builder("payoutdb.coordinator.lost.sites", () -> lostSiteCount).register(environment.metrics());
+        Gauge.builder("payoutdb.coordinator.lost.sites", () -> lostSites.size()).register(environment.metrics());
     }
 
     private void reportLostSites(Conditions.Sink sink) {
-        siteObservations.forEach((site, observation) -> {
-            if (observation.siteRecord().getLost()) {
-                sink.add(
-                        ConditionCodes.SITE_DECLARED_LOST,
-                        Severity.WARNING,
-                        "site " + site,
-                        "The site is declared lost, so one region has the only copy of new payouts.",
-                        "Rebuild the site, and withdraw the declaration: payoutdb site restore");
-            }
-        });
+        for (DeclareSite declaration : lostSites) {
+            String site = declaration.getSite();
+            sink.add(
+                    ConditionCodes.SITE_DECLARED_LOST,
+                    Severity.WARNING,
+                    "site " + site,
+                    "The site is declared lost, so one region has the only copy of new payouts.",
+                    "Rebuild the site, and withdraw the declaration: payoutdb site restore");
+        }
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
@@ -126,7 +119,7 @@ public final class Coordinator {
                     .forEach(declaration ->
                             reply.addLostSites(declaration.toBuilder().clearEarlier()));
             if (request.getSiteRecords()) {
-                reply.putAllSiteRecords(cluster.getSiteRecordsMap()).putAllSiteAgesMs(observeSites(cluster));
+                reply.putAllSiteRecords(cluster.getSiteRecordsMap());
             }
             if (request.getAllShards()) {
                 reply.putAllShards(cluster.getShardsMap());
@@ -179,29 +172,17 @@ public final class Coordinator {
         return merged.build();
     }
 
-    /** Lets a site's record age also while no router reads it, such as after this coordinator's restart. */
+    /** Keeps the gauge and the conditions of lost sites current. */
     private void pollSites() {
         environment.loop().schedule(SITE_POLL_INTERVAL_MS, () -> {
-            localReads.readCluster(stored -> observeSites(mergeSites(stored)));
+            localReads.readCluster(stored -> recordLostSites(mergeSites(stored)));
             pollSites();
         });
     }
 
-    /** Returns for each site how long this coordinator has known its record in {@code cluster}. */
-    @CanIgnoreReturnValue
-    private Map<String, Long> observeSites(CoordinatorReply cluster) {
-        long nowMs = environment.loop().monotonicMillis();
-        lostSiteCount = cluster.getSiteRecordsMap().values().stream()
+    private void recordLostSites(CoordinatorReply cluster) {
+        lostSites = cluster.getSiteRecordsMap().values().stream()
                 .filter(DeclareSite::getLost)
-                .count();
-        Map<String, Long> agesMs = new TreeMap<>();
-        cluster.getSiteRecordsMap().forEach((site, siteRecord) -> {
-            SiteObservation observation = siteObservations.merge(
-                    site,
-                    new SiteObservation(siteRecord, nowMs),
-                    (previous, current) -> previous.siteRecord().equals(siteRecord) ? previous : current);
-            agesMs.put(site, nowMs - observation.observedAtMs());
-        });
-        return agesMs;
+                .toList();
     }
 }

@@ -12,7 +12,6 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.admin.AdminResults;
-import dev.payoutdb.server.node.admin.PauseObserver;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.failover.Candidacy;
 import dev.payoutdb.server.node.failover.FailureDetector;
@@ -60,7 +59,6 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final FailureDetector detector;
     private final SourcePrefetch sourcePrefetch = new SourcePrefetch();
     private final StatusPublisher statusPublisher;
-    private final PauseObserver pauseObserver;
     private Scope roleScope;
     private NodeRole role = new NodeRole.Starting();
 
@@ -101,7 +99,6 @@ public final class Node implements ReadHost, FailureDetector.Host {
         reads = new ReadService(environment, shard, context.getState(), this);
         detector = new FailureDetector(context, nodeScope, this);
         statusPublisher = new StatusPublisher(context, this::getStatus);
-        pauseObserver = new PauseObserver(context);
     }
 
     public void start() {
@@ -149,7 +146,6 @@ public final class Node implements ReadHost, FailureDetector.Host {
         } else if (role instanceof Primary primary && primary.isActive()) {
             stateRepair.switchOverIfDamaged(primary::switchOver);
         }
-        pauseObserver.observeState();
         if (!(role instanceof Primary primary) || primary.countFencedWitnesses() == 0) {
             lastUnfencedAtMs = context.getMonotonicMs();
         } else if (context.getMonotonicMs() - lastUnfencedAtMs > PARTIAL_SEAL_TIMEOUT_MS) {
@@ -212,7 +208,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
         Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, sourcePrefetch));
-        primary.start(pauseObserver, () -> {
+        primary.start(() -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();
         });

@@ -19,8 +19,6 @@ import dev.payoutdb.server.node.admin.AdminListings;
 import dev.payoutdb.server.node.admin.AdminResults;
 import dev.payoutdb.server.node.admin.ListingQueue;
 import dev.payoutdb.server.node.admin.OperatorActions;
-import dev.payoutdb.server.node.admin.PauseObserver;
-import dev.payoutdb.server.node.admin.PauseOrder;
 import dev.payoutdb.server.node.admin.PayRunHandler;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
@@ -79,7 +77,6 @@ final class Primary implements NodeRole, WitnessRetention {
     private final Switchover switchover;
     private final AdminListings listings;
     private final ListingQueue listingQueue;
-    private final PauseOrder pauseOrder;
     private final PayRunHandler payRuns;
     private final OperatorActions actions;
     private boolean active;
@@ -113,19 +110,17 @@ final class Primary implements NodeRole, WitnessRetention {
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
-        pauseOrder = new PauseOrder(context, leadership.getEpoch());
         payRuns = new PayRunHandler(context, scope, commitLog);
-        actions = new OperatorActions(state, commitLog, pauseOrder);
+        actions = new OperatorActions(state, commitLog);
     }
 
-    void start(PauseObserver pauseObserver, Runnable onActive) {
+    void start(Runnable onActive) {
         commitLog.start();
         long gapEndPosition = quorum.getEpochStartPosition() - 1;
         prefetch.retainIfCovering(leadership.epochStart().getReplayPosition(), gapEndPosition);
         bodyRecovery.searchEarly(leadership.epochStart(), gapEndPosition, prefetch, this::findOldSiteWitness);
         commitLog.awaitEpochStart(() -> configuration.start(() -> {
             active = true;
-            pauseOrder.start(pauseObserver);
             context.listen(scope, appender);
             followers.start();
             outbox.start();
@@ -247,8 +242,8 @@ final class Primary implements NodeRole, WitnessRetention {
 
     private boolean receiveAdminRequest(String router, Envelope envelope) {
         AdminRequest request = envelope.getAdminRequest();
-        Consumer<AdminReply.Builder> reply = result -> context.send(
-                router, Protos.createReply(envelope).setAdminReply(result.setEpochTimeMs(pauseOrder.getEpochTimeMs())));
+        Consumer<AdminReply.Builder> reply =
+                result -> context.send(router, Protos.createReply(envelope).setAdminReply(result));
         switch (request.getOperationCase()) {
             case FAILOVER -> {
                 return false;

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Sends operators' requests to nodes and coordinators. */
 final class ControlClient {
@@ -35,6 +36,8 @@ final class ControlClient {
         final int shard;
         /** A request that changes state was sent, and was not refused. */
         boolean outcomeUnknown;
+        /** The reason that the last refusal gave. */
+        String refusalMessage = "";
 
         private final List<Long> requestIds = new ArrayList<>();
         private final Consumer<Result<T>> callback;
@@ -52,7 +55,9 @@ final class ControlClient {
 
         void start(String target, long timeoutMs) {
             timeout = environment.loop().schedule(timeoutMs, () -> {
-                String message = "No reply from %s within timeoutMs=%d.".formatted(target, timeoutMs);
+                String message = refusalMessage.isEmpty()
+                        ? "No reply from %s within timeoutMs=%d.".formatted(target, timeoutMs)
+                        : "Refused by %s for timeoutMs=%d. %s".formatted(target, timeoutMs, refusalMessage);
                 finish(new Result.Failure<>(RouterError.createRefusal(
                         ErrorCode.SHARD_UNAVAILABLE, message, outcomeUnknown, environment.random())));
             });
@@ -111,11 +116,10 @@ final class ControlClient {
                     return;
                 }
                 send(primary.name, Envelope.newBuilder().setAdminRequest(request));
-                if (isListing(request)) {
+                if (isListing(request) || request.hasPayRun()) {
                     scheduleAttempt(LISTING_RESEND_MS);
-                } else {
-                    outcomeUnknown = true;
                 }
+                outcomeUnknown = !isListing(request);
             }
 
             @Override
@@ -123,6 +127,7 @@ final class ControlClient {
                 AdminResult result = reply.getAdminReply().getResult();
                 switch (result.getCode()) {
                     case NOT_PRIMARY -> {
+                        refusalMessage = result.getMessage();
                         directory.refreshShard(shard);
                         scheduleAttempt(PRIMARY_RETRY_MS);
                     }
@@ -175,16 +180,10 @@ final class ControlClient {
         sendToCoordinator(READ_SITES, timeoutMs, callback);
     }
 
-    /** Makes every reachable coordinator read the sites now, and ignores the replies. */
-    void refreshCoordinators() {
-        for (ProcessSpec coordinator : environment.getTopology().getProcesses(ProcessKind.COORDINATOR)) {
-            Envelope.Builder envelope = Envelope.newBuilder().setRequestId(nextRequestId++);
-            environment
-                    .network()
-                    .send(
-                            coordinator.name(),
-                            envelope.setCoordinatorRequest(READ_SITES).build());
-        }
+    /** Returns the remaining time of a request that consists of several calls. */
+    LongSupplier startTimeout(long timeoutMs) {
+        long deadlineMs = environment.loop().monotonicMillis() + timeoutMs;
+        return () -> Math.max(1, deadlineMs - environment.loop().monotonicMillis());
     }
 
     /** Sends {@code request} to the coordinators in turn, nearest first, until one replies. */
@@ -219,6 +218,10 @@ final class ControlClient {
         return request.hasListLedgers()
                 || request.hasListUnexplainedReceipts()
                 || request.hasListPayouts()
-                || request.hasListActions();
+                || request.hasListActions()
+                || request.hasListChanges()
+                || (request.hasPayRun()
+                        && !request.getPayRun().hasCancel()
+                        && !request.getPayRun().hasUpdateManifest());
     }
 }

@@ -219,24 +219,14 @@ public final class Router {
 
     /**
      * Sends {@code request} to the primary of {@code shard}. It waits for a primary, and follows NOT_PRIMARY replies.
-     * Listings are resent when a reply is late, and other operations are not. A timeout is SHARD_UNAVAILABLE.
+     * Listings and pay run requests are resent when a reply is late, and other operations are not. A timeout is SHARD_UNAVAILABLE.
      */
     public void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
         if (request.hasAct()) {
-            sendActions(shard, request, Precondition.NONE, timeoutMs, callback);
+            new ShardActionRequest(control, shard, request, timeoutMs, callback).sendRequest();
         } else {
             control.sendToPrimary(shard, request, timeoutMs, callback);
         }
-    }
-
-    /** As {@link #sendToPrimary}, for actions. {@code precondition} applies to a resume of the outbox. */
-    public void sendActions(
-            int shard,
-            AdminRequest request,
-            Precondition precondition,
-            long timeoutMs,
-            Consumer<Result<AdminReply>> callback) {
-        new ShardActionRequest(environment, control, precondition, timeoutMs, callback).send(shard, request);
     }
 
     /** Sends {@code request} once to the node {@code nodeName}, which must be in the topology. */
@@ -258,10 +248,7 @@ public final class Router {
 
     /** Stores a declaration or a withdrawal, and returns it with its version, or fails with VERSION_CONFLICT. */
     public void declareSite(
-            DeclareSite declaration,
-            Precondition precondition,
-            long timeoutMs,
-            Consumer<Result<DeclareSite>> callback) {
-        new SiteDeclarationRequest(environment, control, precondition, timeoutMs, callback).send(declaration);
+            DeclareSite declaration, long expectedVersion, long timeoutMs, Consumer<Result<DeclareSite>> callback) {
+        new SiteDeclarationRequest(environment, control, expectedVersion, timeoutMs, callback).send(declaration);
     }
 }

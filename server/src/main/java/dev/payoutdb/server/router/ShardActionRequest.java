@@ -4,51 +4,68 @@ import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
-import dev.payoutdb.core.proto.OperatorAction;
-import dev.payoutdb.core.proto.OperatorActionList;
-import dev.payoutdb.core.runtime.Environment;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * Actions for a shard's primary. They are not resent, but the preceding read is, so they do not go to a primary that has
- * just died. They carry their arrival time on that primary's clock, by which it orders pauses and resumes.
+ * Actions for a shard's primary. They are not resent, but the preceding read of its position is, so they do not go to a
+ * primary that has just died. That position also lets the primary refuse a delayed copy of a pause.
  */
-final class ShardActionRequest extends OrderedRequest<AdminReply> {
-    /** An empty listing, whose reply has the primary's position and time. */
+final class ShardActionRequest {
+    /** An empty listing, whose reply has the primary's position. */
     private static final AdminRequest READ_POSITION = AdminRequest.newBuilder()
             .setListActions(ActionListing.newBuilder().setAfterPosition(Long.MAX_VALUE - 1))
             .build();
 
+    /** A pause that takes longer than this to be refused was delayed, and the resume may be a later decision. */
+    private static final long MAX_CONCURRENT_DELAY_MS = 500;
+
+    private final ControlClient control;
+    private final int shard;
+    private final AdminRequest request;
+    private final LongSupplier remainingMs;
+    private final Consumer<Result<AdminReply>> callback;
+
     ShardActionRequest(
-            Environment environment,
             ControlClient control,
-            Precondition precondition,
+            int shard,
+            AdminRequest request,
             long timeoutMs,
             Consumer<Result<AdminReply>> callback) {
-        super(environment, control, precondition, timeoutMs, callback);
+        this.control = control;
+        this.shard = shard;
+        this.request = request;
+        this.callback = callback;
+        remainingMs = control.startTimeout(timeoutMs);
     }
 
-    void send(int shard, AdminRequest request) {
-        this.<AdminReply>readThenWrite(
-                (timeoutMs, onResult) -> control.sendToPrimary(shard, READ_POSITION, timeoutMs, onResult),
-                observed -> sendActions(shard, request.toBuilder(), observed));
+    void sendRequest() {
+        control.sendToPrimary(
+                shard, READ_POSITION, remainingMs.getAsLong(), Result.continueOnSuccess(this::sendActions, callback));
     }
 
-    private void sendActions(int shard, AdminRequest.Builder request, AdminReply observed) {
+    private void sendActions(AdminReply observed) {
         if (observed.getResult().getCode() != AdminResult.Code.OK) {
             callback.accept(new Result.Success<>(observed));
             return;
         }
-        OperatorActionList.Builder actions = request.getActBuilder()
-                .setObserved(observed.getApplied())
-                .setArrivalTimeMs(observed.getEpochTimeMs() - getAgeMs())
-                .setArrivalUncertaintyMs(getUncertaintyMs() + 1);
-        precondition.expectedVersion().ifPresent(actions::setExpectedPauseVersion);
-        boolean changesOutbox = actions.getActionsList().stream().anyMatch(OperatorAction::hasSetOutboxPaused);
-        control.sendToPrimary(
-                shard,
-                request.build(),
-                getRemainingMs(),
-                changesOutbox ? continueWith(this::reportSuccessAfterUncertainty) : callback);
+        AdminRequest.Builder ordered = request.toBuilder();
+        ordered.getActBuilder().setObserved(observed.getApplied());
+        long timeoutMs = remainingMs.getAsLong();
+        control.sendToPrimary(shard, ordered.build(), timeoutMs, result -> {
+            boolean isPrompt = timeoutMs - remainingMs.getAsLong() <= MAX_CONCURRENT_DELAY_MS;
+            if (isPrompt && result instanceof Result.Success<AdminReply>(AdminReply reply) && isOvertakenPause(reply)) {
+                sendRequest();
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
+    /** Paused is the safe state, so a pause wins against a concurrent resume. */
+    private boolean isOvertakenPause(AdminReply reply) {
+        return reply.getActionResultsCount() == 1
+                && request.getAct().getActions(0).getSetOutboxPaused()
+                && reply.getActionResults(0).getCode() == AdminResult.Code.VERSION_CONFLICT;
     }
 }

@@ -7,27 +7,40 @@ import dev.payoutdb.core.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
  * A declaration of a lost site, or its withdrawal. It is stored by a compare-and-set on the site's version, and replaces
- * the opposite only if that is provably older than the request.
+ * the opposite only if the request names its version.
  */
-final class SiteDeclarationRequest extends OrderedRequest<DeclareSite> {
+final class SiteDeclarationRequest {
     /** With reasons of 4 KB, a site's record stays below ZooKeeper's limit of 1 MB. */
     private static final int MAX_EARLIER_COUNT = 99;
+
+    private final Environment environment;
+    private final ControlClient control;
+    private final long expectedVersion;
+    private final LongSupplier remainingMs;
+    private final Consumer<Result<DeclareSite>> callback;
 
     SiteDeclarationRequest(
             Environment environment,
             ControlClient control,
-            Precondition precondition,
+            long expectedVersion,
             long timeoutMs,
             Consumer<Result<DeclareSite>> callback) {
-        super(environment, control, precondition, timeoutMs, callback);
+        this.environment = environment;
+        this.control = control;
+        this.expectedVersion = expectedVersion;
+        this.callback = callback;
+        remainingMs = control.startTimeout(timeoutMs);
     }
 
     void send(DeclareSite declaration) {
-        this.<CoordinatorReply>readThenWrite(control::readSites, sites -> storeDeclaration(declaration, sites));
+        control.readSites(
+                remainingMs.getAsLong(),
+                Result.continueOnSuccess(sites -> storeDeclaration(declaration, sites), callback));
     }
 
     private void storeDeclaration(DeclareSite declaration, CoordinatorReply sites) {
@@ -48,15 +61,19 @@ final class SiteDeclarationRequest extends OrderedRequest<DeclareSite> {
                 .build();
         CoordinatorRequest request =
                 CoordinatorRequest.newBuilder().setDeclareSite(siteRecord).build();
-        control.sendToCoordinator(request, getRemainingMs(), continueWith(reply -> {
-            if (getHistory(reply, declaration.getSite()).contains(entry)) {
-                control.refreshCoordinators();
-                reportSuccessAfterUncertainty(siteRecord);
-            } else {
-                // Another request took this version.
-                storeDeclaration(declaration, reply);
-            }
-        }));
+        control.sendToCoordinator(
+                request,
+                remainingMs.getAsLong(),
+                Result.continueOnSuccess(
+                        reply -> {
+                            if (getHistory(reply, declaration.getSite()).contains(entry)) {
+                                callback.accept(new Result.Success<>(siteRecord));
+                            } else {
+                                // Another request took this version.
+                                storeDeclaration(declaration, reply);
+                            }
+                        },
+                        callback));
     }
 
     private Optional<String> findConflict(DeclareSite declaration, CoordinatorReply sites) {
@@ -65,14 +82,12 @@ final class SiteDeclarationRequest extends OrderedRequest<DeclareSite> {
         if (latest.getLost() == declaration.getLost()) {
             return Optional.empty();
         }
-        long expectedVersion = precondition.expectedVersion().orElse(latest.getVersion());
         if (expectedVersion != latest.getVersion()) {
-            return Optional.of("expected_version=%d, but the site has version=%d."
-                    .formatted(expectedVersion, latest.getVersion()));
+            return Optional.of(
+                    "The request does not name the latest declaration or withdrawal: expected_version=%d, but the site has version=%d."
+                            .formatted(expectedVersion, latest.getVersion()));
         }
-        return sites.getSiteAgesMsOrDefault(site, Long.MAX_VALUE) <= getAgeMs()
-                ? Optional.of("The request with version=%d may be later than this one.".formatted(latest.getVersion()))
-                : Optional.empty();
+        return Optional.empty();
     }
 
     /** Returns the declarations and withdrawals of {@code site}, newest first. */

@@ -34,6 +34,7 @@ public final class LogModel {
     private final NavigableMap<Long, LedgerModel> ledgers = new TreeMap<>();
     private final Set<String> unresolvedKeys = new HashSet<>();
     private long promotedEpoch;
+    private long pauseVersion;
 
     LogModel(int shard, boolean manualSignOff) {
         this.shard = shard;
@@ -75,6 +76,11 @@ public final class LogModel {
         return promotedEpoch;
     }
 
+    /** Returns the position of the last pause of the outbox, or 0. */
+    public long getPauseVersion() {
+        return pauseVersion;
+    }
+
     public boolean areLedgersSignedOff() {
         return !ledgers.isEmpty() && ledgers.values().stream().allMatch(LedgerModel::isSignedOff);
     }
@@ -100,7 +106,7 @@ public final class LogModel {
             case EPOCH_START -> openLedger(record);
             case RECOVERED_BODY -> applyRecoveredBody(record);
             case LEDGER_UPDATE -> applyLedgerUpdate(content.getLedgerUpdate());
-            case OPERATOR_ACTION -> applyOperatorAction(content.getOperatorAction());
+            case OPERATOR_ACTION -> applyOperatorAction(content.getOperatorAction(), record.position());
             default -> {}
         }
     }
@@ -183,8 +189,10 @@ public final class LogModel {
         }
     }
 
-    private void applyOperatorAction(OperatorAction action) {
-        if (action.hasSignOffLedgerEpoch()) {
+    private void applyOperatorAction(OperatorAction action, long position) {
+        if (action.getSetOutboxPaused()) {
+            pauseVersion = position;
+        } else if (action.hasSignOffLedgerEpoch()) {
             getLedger(action.getSignOffLedgerEpoch()).signOffIfReady();
         } else if (action.hasSettleContradictionsLedgerEpoch()) {
             getLedger(action.getSettleContradictionsLedgerEpoch()).settleContradictions(action);

@@ -15,7 +15,6 @@ import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WithheldKeys;
 import dev.payoutdb.core.topology.ProcessKind;
-import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -86,7 +85,11 @@ public final class Operator {
     }
 
     public void setOutboxPaused(int shard, boolean paused) {
-        sendAction(shard, OperatorAction.newBuilder().setSetOutboxPaused(paused));
+        OperatorActionList.Builder actions = OperatorActionList.newBuilder()
+                .addActions(
+                        OperatorAction.newBuilder().setSetOutboxPaused(paused).setAttribution(ATTRIBUTION))
+                .setExpectedPauseVersion(cluster.getModel(shard).getPauseVersion());
+        sendToPrimary(shard, AdminRequest.newBuilder().setAct(actions), _ -> {});
     }
 
     public void resolve(StoredPayout payout, PayoutState state) {
@@ -128,7 +131,12 @@ public final class Operator {
                 .setLost(lost)
                 .setAttribution(ATTRIBUTION)
                 .build();
-        callRouter(router -> router.declareSite(declaration, Precondition.NONE, TIMEOUT_MS, _ -> {}));
+        callRouter(router -> router.readSites(
+                TIMEOUT_MS,
+                result -> Results.findValue(result)
+                        .map(sites -> sites.getSiteRecordsOrDefault(site.getName(), DeclareSite.getDefaultInstance()))
+                        .ifPresent(
+                                latest -> router.declareSite(declaration, latest.getVersion(), TIMEOUT_MS, _ -> {}))));
     }
 
     public void listLedgers(int shard, Consumer<Result<AdminReply>> onResult) {

@@ -14,7 +14,6 @@ import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.server.router.ErrorCode;
-import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -26,7 +25,6 @@ import dev.payoutdb.simulation.workload.Results;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,14 +79,38 @@ class OperatorRequestTest extends Scenario {
     }
 
     @SeededTest
-    void refusesAPauseThatARouterHeldDuringALaterResume(long seed) {
+    void appliesAPauseThatARouterHeldDuringALaterResume(long seed) {
         start(seed);
         PacketFilter requests = holdFromWest(MessageCase.ADMIN_REQUEST);
         Supplier<AdminResult> pause = sendAction(Site.WEST, PAUSE);
         cluster.runFor(200);
         performAction(Site.EAST, RESUME);
         requests.remove();
-        assertThat(pause.get().getCode()).isEqualTo(Code.VERSION_CONFLICT);
+        assertThat(pause.get().getCode()).isEqualTo(Code.OK);
+        assertOutboxHoldsPayoutsUntilResumed();
+    }
+
+    @SeededTest
+    void repeatsAPauseThatAResumeOvertook(long seed) {
+        start(seed);
+        PacketFilter requests = network.holdPackets(matchFrom(getMachine("router-west"), MessageCase.ADMIN_REQUEST)
+                .and(packet -> packet.envelope().getAdminRequest().hasAct()));
+        Supplier<AdminResult> pause = sendAction(Site.WEST, PAUSE);
+        awaitMatch(requests);
+        performAction(Site.EAST, RESUME);
+        requests.remove();
+        assertThat(pause.get().getCode()).isEqualTo(Code.OK);
+        assertOutboxHoldsPayoutsUntilResumed();
+    }
+
+    @SeededTest
+    void refusesARepeatedResumeAfterAnotherPause(long seed) {
+        start(seed);
+        long firstVersion = sendAction(Site.EAST, PAUSE).get().getPauseVersion();
+        assertThat(resumeOutbox(firstVersion)).isEqualTo(Code.OK);
+        performAction(Site.EAST, PAUSE);
+        assertThat(resumeOutbox(firstVersion)).isEqualTo(Code.VERSION_CONFLICT);
+        assertOutboxHoldsPayoutsUntilResumed();
     }
 
     @SeededTest
@@ -137,14 +159,13 @@ class OperatorRequestTest extends Scenario {
     }
 
     @SeededTest
-    void refusesAResumeThatNamesOrPredatesAnotherPause(long seed) {
+    void refusesAResumeThatNamesAnotherPause(long seed) {
         start(seed);
         long firstVersion = sendAction(Site.EAST, PAUSE).get().getPauseVersion();
         long secondVersion = sendAction(Site.EAST, PAUSE).get().getPauseVersion();
         awaitPromotionAfter(firstPrimary::crash);
-        assertThat(resumeOutbox(firstVersion, 0)).isEqualTo(Code.VERSION_CONFLICT);
-        assertThat(resumeOutbox(secondVersion, 60_000)).isEqualTo(Code.VERSION_CONFLICT);
-        assertThat(resumeOutbox(secondVersion, 0)).isEqualTo(Code.OK);
+        assertThat(resumeOutbox(firstVersion)).isEqualTo(Code.VERSION_CONFLICT);
+        assertThat(resumeOutbox(secondVersion)).isEqualTo(Code.OK);
     }
 
     @SeededTest
@@ -233,24 +254,30 @@ class OperatorRequestTest extends Scenario {
         assertThat(sendAction(site, action).get().getCode()).isEqualTo(Code.OK);
     }
 
-    private Code resumeOutbox(long expectedVersion, long elapsedMs) {
-        return sendAction(Site.WEST, RESUME, new Precondition(OptionalLong.of(expectedVersion), elapsedMs))
-                .get()
-                .getCode();
+    private void assertOutboxHoldsPayoutsUntilResumed() {
+        String key = writePayout();
+        cluster.runFor(2_000);
+        assertThat(bank.findReceipt(key)).isNull();
+        performAction(Site.WEST, RESUME);
+        awaitReceipts(List.of(key));
+    }
+
+    private Code resumeOutbox(long expectedVersion) {
+        return sendAction(Site.WEST, RESUME, expectedVersion).get().getCode();
     }
 
     private Supplier<AdminResult> sendAction(Site site, OperatorAction action) {
-        return sendAction(site, action, Precondition.NONE);
+        return sendAction(site, action, getModel().getPauseVersion());
     }
 
-    private Supplier<AdminResult> sendAction(Site site, OperatorAction action, Precondition precondition) {
+    private Supplier<AdminResult> sendAction(Site site, OperatorAction action, long expectedVersion) {
         AdminRequest request = AdminRequest.newBuilder()
                 .setAct(OperatorActionList.newBuilder()
+                        .setExpectedPauseVersion(expectedVersion)
                         .addActions(action.toBuilder().setAttribution(createAttribution())))
                 .build();
-        Supplier<Result<AdminReply>> result = callRouter(
-                site,
-                (router, callback) -> router.sendActions(0, request, precondition, Operator.TIMEOUT_MS, callback));
+        Supplier<Result<AdminReply>> result =
+                callRouter(site, (router, callback) -> router.sendToPrimary(0, request, Operator.TIMEOUT_MS, callback));
         return () -> Results.findValue(result.get()).orElseThrow().getActionResults(0);
     }
 
@@ -260,16 +287,18 @@ class OperatorRequestTest extends Scenario {
                 .setLost(lost)
                 .setAttribution(createAttribution())
                 .build();
+        long expectedVersion = readSiteRecord().getVersion();
         return callRouter(
                 routerSite,
-                (router, callback) ->
-                        router.declareSite(declaration, Precondition.NONE, Operator.TIMEOUT_MS, callback));
+                (router, callback) -> router.declareSite(declaration, expectedVersion, Operator.TIMEOUT_MS, callback));
     }
 
     private DeclareSite readSiteRecord() {
         Supplier<Result<CoordinatorReply>> result =
                 callRouter(Site.EAST, (router, callback) -> router.readSites(Operator.TIMEOUT_MS, callback));
-        return Results.findValue(result.get()).orElseThrow().getSiteRecordsOrThrow(Site.CENTRAL.getName());
+        return Results.findValue(result.get())
+                .orElseThrow()
+                .getSiteRecordsOrDefault(Site.CENTRAL.getName(), DeclareSite.getDefaultInstance());
     }
 
     private Optional<NodeStatus> readPrimaryStatus(Site site) {

@@ -89,7 +89,7 @@ abstract class OperatorCases {
         operator.post("/v1/shards/0/outbox/resume", Map.of("reason", "Late", "expected_version", version - 1))
                 .expectProblem(409, "version_conflict");
         operator.post("/v1/shards/0/outbox/resume", Map.of("reason", "Late", "elapsed_ms", 3_600_000))
-                .expectProblem(409, "version_conflict");
+                .expectProblem(400, "invalid_request");
         awaitCluster()
                 .until(() ->
                         operator.getJson("/v1/shards/0").get("outbox_paused").asBoolean());
@@ -97,7 +97,10 @@ abstract class OperatorCases {
         api.submit(payouts);
         assertThat(operator.listAll("/v1/payouts?state=pending&shard=0")).isNotEmpty();
 
-        operator.post("/v1/shards/0/outbox/resume", REASON).expectStatus(200);
+        operator.post(
+                        "/v1/shards/0/outbox/resume",
+                        Map.of("reason", "Ticket 4711", "expected_version", version, "elapsed_ms", 5))
+                .expectStatus(200);
 
         api.awaitState(payouts, "paid");
         List<JsonNode> actions = api.auditor.listAll("/v1/operator-actions?shard=0&limit=1");
@@ -174,8 +177,15 @@ abstract class OperatorCases {
 
         operator.post("/v1/sites/central/declare-restored", Map.of("reason", "Late", "expected_version", 0))
                 .expectProblem(409, "version_conflict");
-        JsonNode restored =
-                operator.post("/v1/sites/central/declare-restored", REASON).expectStatus(200);
+        JsonNode restored = operator.post(
+                        "/v1/sites/central/declare-restored",
+                        Map.of(
+                                "reason",
+                                "Ticket 4711",
+                                "expected_version",
+                                lost.get("version").asLong()))
+                .expectStatus(200);
+        operator.post("/v1/sites/central/declare-lost", REASON).expectProblem(409, "version_conflict");
         assertThat(restored.get("declarations").findValuesAsText("action"))
                 .containsExactly("declare_restored", "declare_lost");
         assertThat(restored.get("declarations").findValuesAsText("reason")).containsOnly("Ticket 4711");

@@ -101,7 +101,13 @@ class CompatibilityIT extends AbstractClusterTest {
                 .map(CompatibilityIT::getKey)
                 .toList();
         assertThat(pendingKeys).isNotEmpty();
-        api.post("/v1/shards/0/outbox/resume", Map.of("reason", "pays the pending payroll"))
+        api.post(
+                        "/v1/shards/0/outbox/resume",
+                        Map.of(
+                                "reason",
+                                "pays the pending payroll",
+                                "expected_version",
+                                api.get("/v1/shards/0").requireSuccess().required("pause_version")))
                 .requireSuccess();
         Scenario.waitUntil(
                 "the pending payouts are paid",

@@ -5,6 +5,7 @@ import static dev.payoutdb.testbed.cluster.LocalCluster.EAST;
 import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.process.Formatter;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
@@ -157,18 +158,26 @@ class ReplacementIT extends AbstractClusterTest {
     }
 
     private void changeSite(String site, String action) {
-        postAsOperator("/v1/sites/%s/%s".formatted(site, action), Map.of("reason", "replacement test"))
+        long version = readSite(site).get("version").asLong();
+        postAsOperator(
+                        "/v1/sites/%s/%s".formatted(site, action),
+                        Map.of("reason", "replacement test", "expected_version", version))
                 .requireSuccess();
     }
 
     private boolean isDeclaredLost(String site) {
+        return readSite(site).required("lost").asBoolean();
+    }
+
+    private JsonNode readSite(String site) {
         return cluster.createOperatorApi(WEST)
                 .get("/v1/sites")
                 .requireSuccess()
                 .required("data")
                 .valueStream()
-                .anyMatch(entry -> entry.required("site").asText().equals(site)
-                        && entry.required("lost").asBoolean());
+                .filter(entry -> entry.required("site").asText().equals(site))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void formatCoordinator(String name) {

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
@@ -25,13 +26,15 @@ public final class OperatorActions {
     private final ShardState state;
     private final CommitLog commitLog;
     private final PayoutActions payoutActions;
-    private final PauseOrder pauseOrder;
 
-    public OperatorActions(ShardState state, CommitLog commitLog, PauseOrder pauseOrder) {
+    // The positions of the last pause and the last resume that this epoch has appended, or 0.
+    private long pausePosition;
+    private long resumePosition;
+
+    public OperatorActions(ShardState state, CommitLog commitLog) {
         this.state = state;
         this.commitLog = commitLog;
         payoutActions = new PayoutActions(state, commitLog);
-        this.pauseOrder = pauseOrder;
     }
 
     public void perform(OperatorActionList list, Consumer<AdminReply.Builder> onComplete) {
@@ -92,16 +95,41 @@ public final class OperatorActions {
 
     private Supplier<AdminResult.Builder> beginOutboxAction(OperatorAction action, OperatorActionList list) {
         boolean isPause = action.getSetOutboxPaused();
-        Optional<String> conflict = pauseOrder.findConflict(isPause, list);
+        Optional<String> conflict =
+                isPause ? findPauseConflict(list.getObserved()) : findResumeConflict(list.getExpectedPauseVersion());
         if (conflict.isPresent()) {
             return () -> AdminResults.create(
                     Code.VERSION_CONFLICT,
                     "%s Now outbox_paused=%s. Send the request again if it still applies."
                             .formatted(conflict.get(), state.getHeader().getOutboxPaused()));
         }
-        pauseOrder.recordAppended(isPause, list, appendAction(action));
-        long pauseVersion = pauseOrder.getPauseVersion();
+        if (isPause) {
+            pausePosition = appendAction(action);
+        } else {
+            resumePosition = appendAction(action);
+        }
+        long pauseVersion = getPauseVersion();
         return () -> AdminResult.newBuilder().setPauseVersion(pauseVersion);
+    }
+
+    /** Returns the position of the last pause, which may not be committed yet. */
+    private long getPauseVersion() {
+        return Math.max(pausePosition, state.getHeader().getLastPause().getPosition());
+    }
+
+    /** Refuses a delayed message. A router that still waits for the reply sends a new one. */
+    private Optional<String> findPauseConflict(LogPoint observed) {
+        return observed.getEpoch() != commitLog.getEpoch() || observed.getPosition() < resumePosition
+                ? Optional.of("A resume or a promotion overtook this pause.")
+                : Optional.empty();
+    }
+
+    private Optional<String> findResumeConflict(long expectedVersion) {
+        return expectedVersion != getPauseVersion()
+                ? Optional.of(
+                        "The resume does not name the latest pause: expected_version=%d, but the shard has pause_version=%d."
+                                .formatted(expectedVersion, getPauseVersion()))
+                : Optional.empty();
     }
 
     private Supplier<AdminResult.Builder> beginConfirmation(OperatorAction action) {

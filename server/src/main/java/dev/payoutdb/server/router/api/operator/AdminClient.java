@@ -14,7 +14,6 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
-import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.http.Exchange;
@@ -86,24 +85,21 @@ public final class AdminClient {
         return createFuture(callback -> router.readSites(TIMEOUT_MS, callback));
     }
 
-    Future<DeclareSite> declareSite(DeclareSite declaration, Precondition precondition) {
-        return createFuture(callback -> router.declareSite(declaration, precondition, TIMEOUT_MS, callback));
+    Future<DeclareSite> declareSite(DeclareSite declaration, long expectedVersion) {
+        return createFuture(callback -> router.declareSite(declaration, expectedVersion, TIMEOUT_MS, callback));
     }
 
     /** Commits {@code actions}, and returns the result of each. */
     Future<List<AdminResult>> performActions(Exchange exchange, int shard, List<OperatorAction> actions) {
-        return performActions(exchange, shard, actions, Precondition.NONE);
+        return performActions(exchange, shard, OperatorActionList.newBuilder().addAllActions(actions));
     }
 
-    private Future<List<AdminResult>> performActions(
-            Exchange exchange, int shard, List<OperatorAction> actions, Precondition precondition) {
+    Future<List<AdminResult>> performActions(Exchange exchange, int shard, OperatorActionList.Builder actions) {
         AdminRequest request = AdminRequest.newBuilder()
-                .setAct(OperatorActionList.newBuilder().addAllActions(actions))
+                .setAct(actions)
                 .addAllToken(exchange.getToken().getPoints(shard))
                 .build();
-        Future<AdminReply> future =
-                createFuture(callback -> router.sendActions(shard, request, precondition, TIMEOUT_MS, callback));
-        return checkReply(shard, future).map(reply -> {
+        return sendToPrimary(shard, request, TIMEOUT_MS).map(reply -> {
             recordShown(exchange, shard, reply);
             return reply.getActionResultsList();
         });
@@ -111,12 +107,7 @@ public final class AdminClient {
 
     /** Commits {@code action}, and fails unless it succeeds. */
     Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action) {
-        return performAction(exchange, shard, action, Precondition.NONE);
-    }
-
-    Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action, Precondition precondition) {
-        return performActions(exchange, shard, List.of(action), precondition)
-                .map(results -> requireOk(results.getFirst()));
+        return performActions(exchange, shard, List.of(action)).map(results -> requireOk(results.getFirst()));
     }
 
     /** Adds the position that {@code reply} reflects to the exchange's session token. */

@@ -53,8 +53,12 @@ public final class ClusterEndpoints {
                             .setLost(lost)
                             .setAttribution(request.getAttribution(exchange))
                             .build();
+                    // A site that was never declared lost has version 0.
+                    long expectedVersion = lost && !request.hasField("expected_version")
+                            ? 0
+                            : request.getExpectedVersion("the site's version from GET /v1/sites");
                     exchange.continueAfter(
-                            client.declareSite(declaration, request.getPrecondition()),
+                            client.declareSite(declaration, expectedVersion),
                             stored -> exchange.reply(200, json -> writeSite(json, site, stored)));
                 });
     }

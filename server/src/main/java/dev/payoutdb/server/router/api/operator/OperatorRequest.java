@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Attribution;
-import dev.payoutdb.server.router.Precondition;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BodyReader;
 import dev.payoutdb.server.router.api.http.Exchange;
@@ -17,7 +16,6 @@ import dev.payoutdb.server.router.api.http.JsonBody;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** A JSON object in the body of an operator action. Unknown fields are refused, and null is the same as absent. */
 final class OperatorRequest {
@@ -34,10 +32,8 @@ final class OperatorRequest {
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-    /** The fields of a request that takes a {@link Precondition}. */
+    /** The fields of a request that names the version that it changes. {@code elapsed_ms} is accepted and ignored. */
     static final List<String> PRECONDITION_FIELDS = List.of("reason", "expected_version", "elapsed_ms");
-
-    private static final long MAX_ELAPSED_MS = Integer.MAX_VALUE;
 
     private final JsonNode object;
 
@@ -74,14 +70,14 @@ final class OperatorRequest {
                 .build();
     }
 
-    Precondition getPrecondition() {
-        long elapsedMs = hasField("elapsed_ms") ? getLong("elapsed_ms") : 0;
-        if (elapsedMs > MAX_ELAPSED_MS) {
-            throw Problem.createInvalidField("elapsed_ms", "must be at most " + MAX_ELAPSED_MS);
+    /** Returns {@code expected_version}. {@code source} says where a caller finds it. */
+    long getExpectedVersion(String source) {
+        if (!hasField("expected_version")) {
+            throw Problem.createInvalidField(
+                    "expected_version",
+                    "is required, so that a repeated request cannot undo a later one. Send " + source);
         }
-        return new Precondition(
-                hasField("expected_version") ? OptionalLong.of(getLong("expected_version")) : OptionalLong.empty(),
-                elapsedMs);
+        return getLong("expected_version");
     }
 
     boolean hasField(String field) {

@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -71,8 +72,17 @@ public final class ShardEndpoints {
                     .setAttribution(request.getAttribution(exchange))
                     .setSetOutboxPaused(paused)
                     .build();
+            OperatorActionList.Builder actions = OperatorActionList.newBuilder()
+                    .addActions(action)
+                    .setExpectedPauseVersion(
+                            paused
+                                    ? 0
+                                    : request.getExpectedVersion(
+                                            "the pause_version from the pause's reply or from GET /v1/shards/"
+                                                    + shard));
             exchange.continueAfter(
-                    client.performAction(exchange, shard, action, request.getPrecondition()),
+                    client.performActions(exchange, shard, actions)
+                            .map(results -> AdminClient.requireOk(results.getFirst())),
                     result -> exchange.replyObject(json -> {
                         json.writeNumberField("shard", shard);
                         json.writeBooleanField("outbox_paused", paused);
