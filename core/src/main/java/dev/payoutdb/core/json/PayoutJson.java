@@ -69,7 +69,7 @@ public final class PayoutJson {
      */
     public static PayoutRequest readRequest(JsonParser parser, @Nullable String headerKey)
             throws IOException, InvalidPayoutException {
-        PayoutRequest request = readValue(parser, headerKey, (name, _) -> {
+        PayoutRequest request = readValue(parser, headerKey, false, (name, _) -> {
             throw createUnknownFieldError("", name);
         });
         PayoutValidator.validate(request);
@@ -80,7 +80,7 @@ public final class PayoutJson {
     public static PayoutSubmission readSubmission(JsonParser parser, @Nullable String headerKey, String submittedBy)
             throws IOException, InvalidPayoutException {
         String[] payRunId = {""};
-        PayoutRequest request = readValue(parser, headerKey, (name, _) -> {
+        PayoutRequest request = readValue(parser, headerKey, false, (name, _) -> {
             if (!name.equals("pay_run_id")) {
                 throw createUnknownFieldError("", name);
             }
@@ -102,7 +102,7 @@ public final class PayoutJson {
      */
     public static PayoutRequest readEmbeddedRequest(JsonParser parser, ExtraFieldReader extraFields)
             throws IOException, InvalidPayoutException {
-        return readValue(parser, null, extraFields);
+        return readValue(parser, null, true, extraFields);
     }
 
     /** Writes {@code request} as an object, with the account number unmasked. */
@@ -152,7 +152,8 @@ public final class PayoutJson {
                         .formatted(location.getLineNr(), location.getColumnNr());
     }
 
-    private static PayoutRequest readValue(JsonParser parser, @Nullable String headerKey, ExtraFieldReader extraFields)
+    private static PayoutRequest readValue(
+            JsonParser parser, @Nullable String headerKey, boolean isEcho, ExtraFieldReader extraFields)
             throws IOException, InvalidPayoutException {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             parser.skipChildren();
@@ -160,17 +161,41 @@ public final class PayoutJson {
         }
         JsonStreamContext enclosingContext = parser.getParsingContext().getParent();
         try {
-            return readObject(parser, headerKey, extraFields);
+            return readObject(parser, headerKey, isEcho, extraFields);
         } catch (InvalidPayoutException e) {
-            while (parser.getParsingContext().getNestingDepth() > enclosingContext.getNestingDepth()) {
-                // Throws if the input ends inside the object.
-                parser.nextToken();
-            }
+            skipToDepth(parser, enclosingContext.getNestingDepth());
             throw e;
         }
     }
 
-    private static PayoutRequest readObject(JsonParser parser, @Nullable String headerKey, ExtraFieldReader extraFields)
+    private static void skipToDepth(JsonParser parser, int nestingDepth) throws IOException {
+        while (parser.getParsingContext().getNestingDepth() > nestingDepth) {
+            // Throws if the input ends inside the object.
+            parser.nextToken();
+        }
+    }
+
+    /** Consumes a field that moves no money, dropping a value in a bank's own form, and returns whether it did. */
+    private static boolean readEchoedField(String name, JsonParser parser, PayoutRequest.Builder request)
+            throws IOException {
+        int nestingDepth = parser.getParsingContext().getNestingDepth()
+                - (parser.currentToken().isStructStart() ? 1 : 0);
+        try {
+            switch (name) {
+                case "reference" -> request.setReference(readString(parser, "", name));
+                case "metadata" -> readMetadata(parser, request);
+                default -> {
+                    return name.equals("replaces") && parser.getText().isEmpty();
+                }
+            }
+        } catch (InvalidPayoutException _) {
+            skipToDepth(parser, nestingDepth);
+        }
+        return true;
+    }
+
+    private static PayoutRequest readObject(
+            JsonParser parser, @Nullable String headerKey, boolean isEcho, ExtraFieldReader extraFields)
             throws IOException, InvalidPayoutException {
         PayoutRequest.Builder request = PayoutRequest.newBuilder();
         if (headerKey != null) {
@@ -185,7 +210,7 @@ public final class PayoutJson {
                 continue;
             }
             seenFields = markSeen(seenFields, fieldIndex, "", name);
-            if (token == JsonToken.VALUE_NULL) {
+            if (token == JsonToken.VALUE_NULL || (isEcho && readEchoedField(name, parser, request))) {
                 continue;
             }
             switch (name) {
@@ -193,7 +218,7 @@ public final class PayoutJson {
                 case "account_id" -> request.setAccountId(readString(parser, "", name));
                 case "amount_minor" -> request.setAmountMinor(readAmount(parser));
                 case "currency" -> request.setCurrency(readString(parser, "", name));
-                case "destination" -> request.setDestination(readDestination(parser));
+                case "destination" -> request.setDestination(readDestination(parser, isEcho));
                 case "reference" -> request.setReference(readString(parser, "", name));
                 case "metadata" -> readMetadata(parser, request);
                 default -> request.setReplaces(readReplacedKey(parser));
@@ -227,7 +252,8 @@ public final class PayoutJson {
         return parser.getLongValue();
     }
 
-    private static Destination readDestination(JsonParser parser) throws IOException, InvalidPayoutException {
+    private static Destination readDestination(JsonParser parser, boolean isEcho)
+            throws IOException, InvalidPayoutException {
         requireObject(parser, "destination");
         String prefix = "destination.";
         Destination.Builder destination = Destination.newBuilder();
@@ -235,7 +261,12 @@ public final class PayoutJson {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int fieldIndex = DESTINATION_FIELDS.indexOf(name);
             if (fieldIndex < 0) {
-                throw createUnknownFieldError(prefix, name);
+                if (!isEcho) {
+                    throw createUnknownFieldError(prefix, name);
+                }
+                parser.nextToken();
+                parser.skipChildren();
+                continue;
             }
             seenFields = markSeen(seenFields, fieldIndex, prefix, name);
             if (parser.nextToken() == JsonToken.VALUE_NULL) {

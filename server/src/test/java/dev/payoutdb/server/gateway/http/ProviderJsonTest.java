@@ -22,7 +22,7 @@ class ProviderJsonTest {
             "paid"                | "returned"      | k1 | r1 | returned_receipt_id
             5                     | "5"             | k1 | r1 | amount_minor
             5                     | 0               | k1 | r1 | amount_minor
-            "holder_name"         | "iban"          | k1 | r1 | iban
+            {"holder_name": "A"}  | 7               | k1 | r1 | destination
             "account_id": "Zoë",  | ''              | k1 | r1 | account_id
             "receipt_id"          | "id"            | k1 | '' | receipt_id
             "k1"                  | {"a": ["b"]}    | '' | r1 | idempotency_key
@@ -61,6 +61,22 @@ class ProviderJsonTest {
     void failsAnIncompletePageWithoutACursor(String name, String value) {
         assertThat(decodePage("{\"data\": [], \"%s\": %s}".formatted(name, value)))
                 .isInstanceOf(ReadResult.Failed.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "A"}   | "A", "bank": {"name": "B"}}
+            "paid" | "PAID", "replaces": ""
+            "USD"  | "USD", "reference": 7
+            "USD"  | "USD", "metadata": {"trace": {"id": 1}, "a": "b"}
+            "USD"  | "USD", "metadata": []
+            """)
+    void acceptsAReceiptThatDiffersOnlyInFieldsThatMoveNoMoney(String original, String replacement) {
+        ReadResult.Page page = (ReadResult.Page) decodePage(
+                "{\"data\": [%s, %s]}".formatted(VALID_RECEIPT.replace(original, replacement), VALID_RECEIPT));
+        assertThat(page.receipts()).hasSize(2);
+        assertThat(page.receipts().getFirst().getPaymentHash())
+                .isEqualTo(page.receipts().getLast().getPaymentHash());
     }
 
     @Test
