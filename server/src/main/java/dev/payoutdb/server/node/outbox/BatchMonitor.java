@@ -41,6 +41,7 @@ public final class BatchMonitor {
     private final Scope scope;
     private final CommitLog commitLog;
     private final ShardState state;
+    private final BatchSizeLimit sizeLimit;
     private final RecorderQueries recorders;
     private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
     private final Set<Long> closingPositions = new HashSet<>();
@@ -53,7 +54,8 @@ public final class BatchMonitor {
     private long inheritedThroughPosition;
     private long lastOverdueQueryAtMs = ShardContext.NEVER_MS;
 
-    public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog) {
+    public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog, BatchSizeLimit sizeLimit) {
+        this.sizeLimit = sizeLimit;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -176,6 +178,9 @@ public final class BatchMonitor {
                             status.getState() == PullStatus.State.ABANDONED
                                     ? Disposition.ABANDONED
                                     : Disposition.CLOSED);
+            if (status.getState() == PullStatus.State.WRITTEN) {
+                sizeLimit.recordRequest(status.getReceiptsCount() > 0);
+            }
             Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
             for (Receipt receipt : status.getReceiptsList()) {
                 // A return is no arrival. It is recorded when the provider's log is read.

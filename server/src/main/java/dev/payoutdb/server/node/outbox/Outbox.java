@@ -36,7 +36,6 @@ public final class Outbox implements StateListener {
 
     private static final long EXPIRY_INTERVAL_MS = 50;
     private static final int MAX_HELD_PULLS = 64;
-    private static final int MAX_BATCH_PAYOUTS = 2_000;
 
     private record HeldPull(Envelope request, long receivedAtMs) {}
 
@@ -58,6 +57,7 @@ public final class Outbox implements StateListener {
     }
 
     private final ShardContext context;
+    private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
     private final Scope scope;
     private final CommitLog commitLog;
     private final ShardState state;
@@ -77,6 +77,10 @@ public final class Outbox implements StateListener {
         this.commitLog = commitLog;
         state = context.getState();
         queue = new SendQueue(state);
+    }
+
+    public BatchSizeLimit getSizeLimit() {
+        return sizeLimit;
     }
 
     public void start() {
@@ -144,7 +148,7 @@ public final class Outbox implements StateListener {
         Puller puller = findPreferredPuller();
         while (puller != null && !puller.held.isEmpty() && !queue.isEmpty()) {
             Pull pull = puller.held.getFirst().request().getPull();
-            List<String> keys = queue.reserve(Math.clamp(pull.getMaxPayouts(), 1, MAX_BATCH_PAYOUTS));
+            List<String> keys = queue.reserve(Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
             if (keys.isEmpty()) {
                 continueScanLater();
                 return;
@@ -219,7 +223,7 @@ public final class Outbox implements StateListener {
                 .setBatchPosition(batchPosition)
                 .setFloorSequence(computeFloor(puller))
                 .setBacklog(!members.isEmpty()
-                        && members.size() >= Math.min(request.getPull().getMaxPayouts(), MAX_BATCH_PAYOUTS));
+                        && members.size() >= Math.min(request.getPull().getMaxPayouts(), sizeLimit.getMaxPayouts()));
         long bodyBytes = 0;
         for (String key : members) {
             ByteString body = state.getPayoutView(key).getBody();

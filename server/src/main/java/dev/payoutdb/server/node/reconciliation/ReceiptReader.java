@@ -8,6 +8,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class ReceiptReader {
     private static final BiConsumer<ReceiptPage, Runnable> CONTINUE = (_, next) -> next.run();
 
     private final ShardContext context;
+    private final AdaptiveTimeout providerTimeout = new AdaptiveTimeout(PROVIDER_TIMEOUT_MS);
     private final Scope scope;
     private final CommitLog commitLog;
     private final Predicate<String> isPulling;
@@ -108,7 +110,7 @@ final class ReceiptReader {
 
     /** Reads the store of {@code gateway}. {@code onFinished} learns whether it was read to its end. */
     void readStore(String gateway, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        new Transfer(() -> gateway, STORE_TIMEOUT_MS, onPage, CONTINUE, onFinished).requestPage(read, 1);
+        new Transfer(() -> gateway, onPage, CONTINUE, onFinished).requestPage(read, 1);
     }
 
     /** Reads from the provider in force. {@code onFinished} learns whether every page was read. */
@@ -131,8 +133,7 @@ final class ReceiptReader {
         ReceiptRead addressedRead = read.toBuilder()
                 .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
                 .build();
-        new Transfer(this::selectGateway, PROVIDER_TIMEOUT_MS, onPage, onPageEnd, onFinished)
-                .requestPage(addressedRead, 1);
+        new Transfer(this::selectGateway, onPage, onPageEnd, onFinished).requestPage(addressedRead, 1);
     }
 
     /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */
@@ -145,20 +146,19 @@ final class ReceiptReader {
 
     private final class Transfer {
         private final Supplier<String> gatewaySelector;
-        private final long timeoutMs;
+
         private final Consumer<List<Receipt>> onPage;
         private final BiConsumer<ReceiptPage, Runnable> onPageEnd;
         private final Consumer<Boolean> onFinished;
 
         Transfer(
                 Supplier<String> gatewaySelector,
-                long timeoutMs,
                 Consumer<List<Receipt>> onPage,
                 BiConsumer<ReceiptPage, Runnable> onPageEnd,
                 Consumer<Boolean> onFinished) {
             this.onPageEnd = onPageEnd;
             this.gatewaySelector = gatewaySelector;
-            this.timeoutMs = timeoutMs;
+
             this.onPage = onPage;
             this.onFinished = onFinished;
         }
@@ -166,6 +166,8 @@ final class ReceiptReader {
         void requestPage(ReceiptRead read, int attempt) {
             String gateway = gatewaySelector.get();
             boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
+            long timeoutMs = read.hasStoredAfterPosition() ? STORE_TIMEOUT_MS : providerTimeout.getTimeoutMs();
+            long sentAtMs = context.getMonotonicMs();
             Scope exchange = context.createScope();
             Runnable onFailed = scope.guard(() -> {
                 exchange.close();
@@ -182,6 +184,7 @@ final class ReceiptReader {
                     },
                     onFailed);
             if (!read.hasStoredAfterPosition()) {
+                exchange.onClose(() -> providerTimeout.recordDuration(context.getMonotonicMs() - sentAtMs));
                 scheduleProbe(exchange, gateway, onFailed);
             }
         }

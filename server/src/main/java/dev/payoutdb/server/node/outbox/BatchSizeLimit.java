@@ -1,0 +1,28 @@
+package dev.payoutdb.server.node.outbox;
+
+/**
+ * Shrinks a shard's batches while the provider returns no receipts. Each gateway has its own circuit breaker, so without
+ * this, every gateway that takes over would lose a full window of payouts to the same outage.
+ */
+public final class BatchSizeLimit {
+    private static final int MAX_CONSECUTIVE_FAILURES = 3;
+    private static final int RECOVERY_FACTOR = 8;
+    private static final int MAX_BATCH_PAYOUTS = 2_000;
+
+    private int maxPayouts = MAX_BATCH_PAYOUTS;
+    private int consecutiveFailureCount;
+
+    int getMaxPayouts() {
+        return maxPayouts;
+    }
+
+    /** Records the end of a batch's request. */
+    void recordRequest(boolean hasReceipts) {
+        if (hasReceipts) {
+            consecutiveFailureCount = 0;
+            maxPayouts = Math.min(MAX_BATCH_PAYOUTS, maxPayouts * RECOVERY_FACTOR);
+        } else if (++consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES) {
+            maxPayouts = 1;
+        }
+    }
+}
