@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param tokenFile the name of the credential's file in each gateway's secrets directory, or null for {@code bank-token}
  * @param sameBankUrls other URLs that an operator declares to be this bank, with the same receipt log
  * @param retired other banks that got batches earlier, and whose receipts the gateways must still read
+ * @param notProcessedStatuses the HTTP statuses, beside 429, with which the bank refuses a whole request
+ * @param sendMetadata whether the bank gets each payout's metadata
+ * @param clientCertificateFile like the other files, a name in each gateway's secrets directory
+ * @param caFile the certificates to trust instead of the JDK's
+ * @param proxyUrl an HTTP proxy that permits {@code CONNECT} to the bank
  */
 public record ProviderConfig(
         String url,
@@ -26,9 +31,31 @@ public record ProviderConfig(
         @Nullable Boolean allowPlainHttp,
         @Nullable String tokenFile,
         @Nullable List<String> sameBankUrls,
-        @Nullable List<ProviderConfig> retired) {
+        @Nullable List<ProviderConfig> retired,
+        @Nullable List<Integer> notProcessedStatuses,
+        @Nullable Boolean sendMetadata,
+        @Nullable String clientCertificateFile,
+        @Nullable String clientKeyFile,
+        @Nullable String caFile,
+        @Nullable String proxyUrl,
+        @Nullable String proxyCredentialFile) {
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
-        this(url, maxPayoutsPerRequest, maxRequestsPerSecond, null, null, null, null, null);
+        this(
+                url,
+                maxPayoutsPerRequest,
+                maxRequestsPerSecond,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     /** Returns the ID by which pulls, batches and receipt reads name this provider. */

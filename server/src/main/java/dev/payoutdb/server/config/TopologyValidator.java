@@ -104,15 +104,56 @@ final class TopologyValidator {
             checkProvider(field + ".", provider);
             checkField(
                     index == 0 || provider.retired() == null, field + ".retired", "is allowed only in provider itself");
-            if (provider.tokenFile() != null) {
-                checkName(field + ".token_file", provider.tokenFile());
-            }
+            checkProviderConnection(field + ".", provider);
+            checkNotProcessedStatuses(field + ".not_processed_statuses", provider);
             for (String url : Objects.requireNonNullElse(provider.sameBankUrls(), List.<String>of())) {
                 checkField(
                         hasHost(url), field + ".same_bank_urls", "expected URLs with a scheme and a host, was " + url);
             }
             provider.listSameBankIds()
                     .forEach(id -> checkField(ids.add(id), field, id + " is also a URL of an earlier provider"));
+        }
+    }
+
+    private static void checkProviderConnection(String prefix, ProviderConfig provider) {
+        checkFileName(prefix + "token_file", provider.tokenFile());
+        checkFileName(prefix + "client_certificate_file", provider.clientCertificateFile());
+        checkFileName(prefix + "client_key_file", provider.clientKeyFile());
+        checkFileName(prefix + "ca_file", provider.caFile());
+        checkFileName(prefix + "proxy_credential_file", provider.proxyCredentialFile());
+        checkField(
+                (provider.clientCertificateFile() == null) == (provider.clientKeyFile() == null),
+                prefix + "client_key_file",
+                "must be set together with client_certificate_file");
+        checkField(
+                provider.url().startsWith("https:")
+                        || (provider.clientCertificateFile() == null && provider.caFile() == null),
+                prefix + "url",
+                "must use https with client_certificate_file or ca_file");
+        String proxyUrl = provider.proxyUrl();
+        checkField(
+                proxyUrl == null
+                        ? provider.proxyCredentialFile() == null
+                        : hasHost(proxyUrl) && proxyUrl.matches("http://[^/@]+:[0-9]{1,5}/?"),
+                prefix + "proxy_url",
+                "must be http://HOST:PORT. A credential belongs in proxy_credential_file");
+    }
+
+    private static void checkFileName(String field, @Nullable String fileName) {
+        if (fileName != null) {
+            checkName(field, fileName);
+        }
+    }
+
+    /** A timeout, a conflict or a server error can follow the processing of a request, also if a proxy reports it. */
+    private static void checkNotProcessedStatuses(String field, ProviderConfig provider) {
+        for (Integer entry : Objects.requireNonNullElse(provider.notProcessedStatuses(), List.<Integer>of())) {
+            int status = requireField(field, entry);
+            checkField(
+                    status == 503 || (status >= 400 && status < 499 && status != 408 && status != 409),
+                    field,
+                    "expected 503, or 400 to 498 except 408 and 409, was %d, which may follow a processed request"
+                            .formatted(status));
         }
     }
 

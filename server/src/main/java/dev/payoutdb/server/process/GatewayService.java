@@ -1,17 +1,10 @@
 package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
-import dev.payoutdb.core.runtime.EventLoop;
-import dev.payoutdb.server.config.ConfigurationException;
-import dev.payoutdb.server.config.ProviderConfig;
 import dev.payoutdb.server.gateway.BankProvider;
-import dev.payoutdb.server.gateway.BankProviderConfig;
-import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.gateway.Gateway;
 import dev.payoutdb.storage.kv.KeyValueStore;
-import java.net.URI;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,26 +19,11 @@ final class GatewayService implements Service {
     GatewayService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
         Environment environment = runtime.getEnvironment();
-        providers = new ProviderAdapters(
-                context, environment.loop(), config -> openProvider(context, config, environment.loop()));
+        providers = new ProviderAdapters(context, environment.loop());
         openReceipts = new OpenReceipts(context, directory);
         receipts = openReceipts.getStore();
         gateway = runtime.call(() -> new Gateway(environment, providers, receipts));
         runtime.start(gateway::start);
-    }
-
-    private static BankProvider openProvider(ProcessContext context, ProviderConfig config, EventLoop loop) {
-        try {
-            return BankProviderFactory.openProvider(
-                    new BankProviderConfig(
-                            Objects.requireNonNullElse(config.adapter(), BankProviderConfig.DEFAULT_ADAPTER),
-                            URI.create(config.url()),
-                            context.secrets().readBankToken(config.tokenFile()),
-                            new BankProvider.Limits(config.maxPayoutsPerRequest(), config.maxRequestsPerSecond())),
-                    loop);
-        } catch (IllegalArgumentException e) {
-            throw new ConfigurationException("provider: " + e.getMessage(), e);
-        }
     }
 
     @Override

@@ -1,19 +1,23 @@
 package dev.payoutdb.server.process;
 
 import com.google.common.collect.Maps;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProviderConfig;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProviderConfig;
+import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.gateway.ProviderSource;
+import dev.payoutdb.server.security.ProcessSecrets;
+import java.net.URI;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,21 +29,21 @@ final class ProviderAdapters implements ProviderSource {
     private static final Logger LOG = LoggerFactory.getLogger(ProviderAdapters.class);
     private static final long UNUSED_TIMEOUT_MS = 600_000;
 
-    /** {@code tokenHash} detects a changed credential. */
-    private record Adapter(ProviderConfig config, HashCode tokenHash, BankProvider provider) {}
+    /** {@code settings} has the contents of the secret files, so that it shows their changes. */
+    private record Adapter(BankProviderConfig settings, BankProvider provider) {}
 
     private final ProcessContext context;
     private final EventLoop loop;
-    private final Function<ProviderConfig, BankProvider> opener;
+
     private final Map<String, Long> lastUsedAtMs = new ConcurrentHashMap<>();
     private Map<String, Adapter> adapters = Map.of();
     private volatile SequencedMap<String, BankProvider> providers = new LinkedHashMap<>();
 
     /** Opens the adapters, or throws a {@link ConfigurationException}. */
-    ProviderAdapters(ProcessContext context, EventLoop loop, Function<ProviderConfig, BankProvider> opener) {
+    ProviderAdapters(ProcessContext context, EventLoop loop) {
         this.context = context;
         this.loop = loop;
-        this.opener = opener;
+
         openAdapters();
     }
 
@@ -97,15 +101,33 @@ final class ProviderAdapters implements ProviderSource {
     }
 
     private Adapter openIfChanged(ProviderConfig config) {
-        HashCode tokenHash =
-                Hashing.sha256().hashUnencodedChars(context.secrets().readBankToken(config.tokenFile()));
+        BankProviderConfig settings = readSettings(config);
         Adapter adapter = adapters.get(config.formatId());
-        if (adapter != null
-                && adapter.config().equals(config)
-                && adapter.tokenHash().equals(tokenHash)) {
+        if (adapter != null && adapter.settings().equals(settings)) {
             return adapter;
         }
         LOG.info("Opening an adapter for provider={}", config.formatId());
-        return new Adapter(config, tokenHash, opener.apply(config));
+        try {
+            return new Adapter(settings, BankProviderFactory.openProvider(settings, loop));
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException("provider: " + e.getMessage(), e);
+        }
+    }
+
+    private BankProviderConfig readSettings(ProviderConfig config) {
+        ProcessSecrets secrets = context.secrets();
+        return new BankProviderConfig(
+                Objects.requireNonNullElse(config.adapter(), BankProviderConfig.DEFAULT_ADAPTER),
+                URI.create(config.url()),
+                secrets.readBankToken(config.tokenFile()),
+                new BankProvider.Limits(config.maxPayoutsPerRequest(), config.maxRequestsPerSecond()),
+                Set.copyOf(Objects.requireNonNullElse(config.notProcessedStatuses(), List.of())),
+                Objects.equals(config.sendMetadata(), true),
+                new BankProviderConfig.Connection(
+                        secrets.readProviderFile(config.clientCertificateFile(), false),
+                        secrets.readProviderFile(config.clientKeyFile(), true),
+                        secrets.readProviderFile(config.caFile(), false),
+                        config.proxyUrl() == null ? null : URI.create(config.proxyUrl()),
+                        secrets.readProviderFile(config.proxyCredentialFile(), true)));
     }
 }

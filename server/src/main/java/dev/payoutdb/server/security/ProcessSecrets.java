@@ -57,16 +57,36 @@ public record ProcessSecrets(Path directory) {
         return directory.resolve("bank-token");
     }
 
+    /** Reads a file that the topology's provider section names, or returns an empty string if {@code fileName} is null. */
+    public String readProviderFile(@Nullable String fileName, boolean isSecret) {
+        if (fileName == null) {
+            return "";
+        }
+        Path file = directory.resolve(fileName);
+        try {
+            return isSecret ? readSecret(file) : readText(file);
+        } catch (IOException e) {
+            throw new ConfigurationException("provider: Cannot read %s: %s".formatted(fileName, e), e);
+        }
+    }
+
+    private static String readSecret(Path file) throws IOException {
+        SecretFiles.checkPermissions(file);
+        return readText(file);
+    }
+
+    private static String readText(Path file) throws IOException {
+        String text = Files.readString(file).strip();
+        if (text.isEmpty()) {
+            throw new IOException(file + " is empty");
+        }
+        return text;
+    }
+
     /** Reads the credential in {@code fileName}, or in the default file if that is null. */
     public String readBankToken(@Nullable String fileName) {
-        Path file = fileName == null ? getBankTokenFile() : directory.resolve(fileName);
         try {
-            SecretFiles.checkPermissions(file);
-            String token = Files.readString(file).strip();
-            if (token.isEmpty()) {
-                throw new IOException(file + " is empty");
-            }
-            return token;
+            return readSecret(fileName == null ? getBankTokenFile() : directory.resolve(fileName));
         } catch (IOException e) {
             throw new ConfigurationException(
                     "Cannot read the bank credential: %s. Run 'payoutdb init --bank-token-file FILE'.".formatted(e), e);
