@@ -46,4 +46,5 @@ still stops if the chunk is committed, because it has reported that position.
 
 ## Not covered
 
-A tail that was replaced by zeros is an old disk. After a crash, damage inside the last write is a torn write. Archive files are not verified.
+A tail that was replaced by zeros is an old disk. Damage inside the last write before a crash is a torn write. A scripted test showed that an idle
+process could keep such a write for any time, so a journal now adds an empty write after 150 ms without one. Archive files are not verified.

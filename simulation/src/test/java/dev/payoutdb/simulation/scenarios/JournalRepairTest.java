@@ -14,6 +14,7 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.OperatorRoutine;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,9 +116,15 @@ class JournalRepairTest extends Scenario {
         cluster.runFor(2_000);
         restart(getWitness(Site.CENTRAL));
 
+        List<Packet> statuses = recordPackets(matchFrom(getWitness(Site.CENTRAL), MessageCase.WITNESS_STATUS));
         assertNoPromotion();
+        assertThat(statuses)
+                .isNotEmpty()
+                .allMatch(packet -> packet.envelope().getWitnessStatus().getEmptySinceReadmission());
         getWitness(Site.EAST).restoreDisk(intactDisk);
         awaitPromotionAfter(getWitness(Site.EAST)::start);
+        // A seal that needs an empty witness waits for an operator.
+        new OperatorRoutine(operator, clients).start();
         assertListedAndPaid(keys);
     }
 

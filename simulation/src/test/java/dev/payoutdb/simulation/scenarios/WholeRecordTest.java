@@ -73,13 +73,23 @@ class WholeRecordTest extends Scenario {
         start(seed, config.set(Setting.REMOTE_BODIES_ENABLED, 0).set(Setting.FAILURE_TIMEOUT_MS, 5_000));
         setRemoteBodiesEnabled(true);
         PacketFilter stall = beginUnsentGap();
-        PacketFilter remoteAppends =
-                network.dropPackets(matchNewAppends(LogRecord.KindCase.PAYOUT).and(this::isLeavingEast));
+        PacketFilter write = network.holdPackets(matchTo(firstPrimary, MessageCase.WRITE_REQUEST));
         PayoutRequest request = createRequest();
         sendWrite(createSession(), request);
-        awaitMatch(remoteAppends);
+        awaitMatch(write);
+        List<Packet> changes = recordPackets(matchNewAppends(LogRecord.KindCase.CONFIGURATION));
+        PacketFilter remoteAppends =
+                network.dropPackets(matchNewAppends(LogRecord.KindCase.PAYOUT).and(this::isLeavingEast));
+        PacketFilter replies = network.dropPackets(
+                matchTo(firstPrimary, MessageCase.WITNESS_APPEND_REPLY).and(_ -> !changes.isEmpty()));
 
-        setRemoteBodiesEnabled(false);
+        // The payout is appended after the change and before it is in force, and is sent again afterwards.
+        cluster.reloadTopology(config.set(Setting.REMOTE_BODIES_ENABLED, 0));
+        awaitMatch(replies);
+        write.removeAndTakePackets().forEach(network::route);
+        awaitMatch(remoteAppends);
+        replies.remove();
+        cluster.runFor(500);
         remoteAppends.remove();
         runUntil("the write is acknowledged", () -> clients.getWrites().isAcknowledged(request.getIdempotencyKey()));
         awaitPromotionAfter(this::destroyEast);

@@ -29,6 +29,9 @@ final class Journal {
     /** With this much not yet durable, an append blocks until the disk has caught up. */
     private static final int MAX_UNSYNCED_BYTES = 16 << 20;
 
+    /** After this long without a write, an empty one follows. It exceeds the default heartbeat interval. */
+    private static final long IDLE_TIMEOUT_MS = 150;
+
     private static final int MAX_CACHE_BYTES = 2 << 20;
     private static final int GROUP_OVERHEAD_BYTES = 160;
 
@@ -75,6 +78,10 @@ final class Journal {
     private long rolloverAddress;
     private long endAddress;
     private long durableAddress;
+    /** The end of the last empty write. */
+    private long emptyWriteEndAddress;
+
+    private boolean idleCheckScheduled;
     private boolean flushing;
     private boolean closed;
 
@@ -235,7 +242,32 @@ final class Journal {
                     || openBuffer.position() >= BACKGROUND_WRITE_BYTES) {
                 scheduleFlush();
             }
+            scheduleIdleCheck();
             completeSyncRequests();
+        });
+    }
+
+    /** Only a later write proves that a write is complete. Without one, damage in it would be taken for a torn write. */
+    private void scheduleIdleCheck() {
+        if (idleCheckScheduled || endAddress == emptyWriteEndAddress) {
+            return;
+        }
+        idleCheckScheduled = true;
+        long observedAddress = durableAddress;
+        loop.schedule(IDLE_TIMEOUT_MS, () -> {
+            idleCheckScheduled = false;
+            if (closed || flushing) {
+                return;
+            }
+            if (durableAddress > observedAddress) {
+                scheduleIdleCheck();
+                return;
+            }
+            if (openBuffer.position() == 0) {
+                startWrite();
+                emptyWriteEndAddress = endAddress;
+            }
+            scheduleFlush();
         });
     }
 

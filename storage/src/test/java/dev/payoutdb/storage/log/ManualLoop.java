@@ -52,7 +52,8 @@ final class ManualLoop implements EventLoop {
 
     @Override
     public Cancellable schedule(long delayMs, Runnable task) {
-        throw new UnsupportedOperationException("The journal uses no timers");
+        // Time does not pass, so the journal is never idle.
+        return () -> {};
     }
 
     @Override
