@@ -17,15 +17,21 @@ import dev.payoutdb.cli.deployment.ProcessCommand;
 import dev.payoutdb.cli.deployment.RevokeCommand;
 import dev.payoutdb.cli.deployment.RotateAuthorityCommand;
 import dev.payoutdb.cli.operator.ActionsCommand;
+import dev.payoutdb.cli.operator.CancelCommand;
+import dev.payoutdb.cli.operator.ChangesCommand;
 import dev.payoutdb.cli.operator.ConfigurationCommand;
+import dev.payoutdb.cli.operator.ConflictCommand;
 import dev.payoutdb.cli.operator.LedgerCommand;
 import dev.payoutdb.cli.operator.OutboxCommand;
+import dev.payoutdb.cli.operator.PayRunCommand;
 import dev.payoutdb.cli.operator.PayoutCommand;
 import dev.payoutdb.cli.operator.PromotionCommand;
 import dev.payoutdb.cli.operator.ReceiptsCommand;
+import dev.payoutdb.cli.operator.ReissueCommand;
 import dev.payoutdb.cli.operator.SiteCommand;
 import dev.payoutdb.cli.operator.StatusCommand;
 import dev.payoutdb.cli.operator.UncertainCommand;
+import dev.payoutdb.cli.operator.WriteOffCommand;
 import dev.payoutdb.cli.pay.PayCommand;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
@@ -59,9 +65,15 @@ public final class PayoutdbCommand {
             DemoCommand.class,
             ClusterCommand.class,
             PayCommand.class,
+            PayRunCommand.class,
+            CancelCommand.class,
+            ReissueCommand.class,
+            WriteOffCommand.class,
+            ChangesCommand.class,
             StatusCommand.class,
             LedgerCommand.class,
             UncertainCommand.class,
+            ConflictCommand.class,
             PayoutCommand.class,
             OutboxCommand.class,
             ConfigurationCommand.class,

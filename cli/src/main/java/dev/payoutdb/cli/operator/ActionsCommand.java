@@ -85,10 +85,12 @@ public final class ActionsCommand extends OperatorCommand {
 
     private static @Nullable String describeTarget(OperatorAction action) {
         if (action.idempotencyKey() != null) {
-            return "%s as %s (%s)".formatted(action.idempotencyKey(), action.state(), action.bankConfirmation());
+            return action.idempotencyKey()
+                    + (action.state() == null ? "" : " as " + action.state())
+                    + (action.bankConfirmation() == null ? "" : " (%s)".formatted(action.bankConfirmation()));
         }
         if (action.ledgerId() == null) {
-            return null;
+            return action.payRunId();
         }
         return action.ledgerId()
                 + describeNames("withheld keys", action.withholdKeys())

@@ -3,6 +3,7 @@ package dev.payoutdb.cli.operator;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
@@ -11,6 +12,7 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
+import dev.payoutdb.client.model.PayRunCount;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Shard;
@@ -20,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +38,7 @@ import picocli.CommandLine.Parameters;
             LedgerCommand.ListCommand.class,
             LedgerCommand.ShowCommand.class,
             LedgerCommand.ExportCommand.class,
+            LedgerCommand.PayRunsCommand.class,
             LedgerCommand.SignOffCommand.class,
             LedgerCommand.SettleContradictionsCommand.class,
             LedgerCommand.ConfirmFenceCommand.class
@@ -238,6 +242,35 @@ public final class LedgerCommand {
                                         .mapToLong(filter::countEntries)
                                         .sum())));
                 terminal.printTable(PayoutCommand.createTable(entries));
+            }
+            return ExitCodes.OK;
+        }
+    }
+
+    @Command(name = "pay-runs", description = "List the pay runs that the incident touched.")
+    static final class PayRunsCommand extends SelectionCommand {
+        @Override
+        boolean isAction() {
+            return false;
+        }
+
+        @Override
+        protected boolean isLongRunning() {
+            return true;
+        }
+
+        @Override
+        int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal) {
+            List<PayRunCount> runs = operator
+                    .listIncidentPayRuns(ledgers.getFirst().incidentId())
+                    .stream()
+                    .toList();
+            if (json) {
+                terminal.printJson(Map.of("pay_runs", runs));
+            } else {
+                Table table = new Table("PAY RUN", ">PAYOUTS IN THE INCIDENT");
+                runs.forEach(run -> table.addRow(run.payRunId(), Text.formatCount(run.payoutCount())));
+                terminal.printTable(table);
             }
             return ExitCodes.OK;
         }

@@ -1,5 +1,7 @@
 package dev.payoutdb.cli.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Table;
@@ -13,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,7 +70,8 @@ public final class PayoutCommand extends OperatorCommand {
                 ">VERSION",
                 "LEDGER",
                 "STATUS",
-                "FOUND IN");
+                "FOUND IN",
+                "NOTE");
         for (Payout payout : payouts) {
             Payout.Gap gap = payout.gap();
             table.addRow(
@@ -79,8 +84,29 @@ public final class PayoutCommand extends OperatorCommand {
                     payout.version(),
                     gap == null ? null : String.join(",", gap.ledgerIds()),
                     gap == null ? null : gap.status(),
-                    gap == null ? null : String.join(",", gap.sources()));
+                    gap == null ? null : String.join(",", gap.sources()),
+                    describeHistory(payout));
         }
         return table;
+    }
+
+    private static @Nullable String describeHistory(Payout payout) {
+        List<String> notes = new ArrayList<>();
+        Payout.BankReturn bankReturn = payout.bankReturn();
+        if (bankReturn != null) {
+            notes.add("returned with code " + requireNonNullElse(bankReturn.code(), "unknown"));
+        }
+        Optional.ofNullable(payout.declineCode()).ifPresent(code -> notes.add("declined with code " + code));
+        Stream.ofNullable(payout.conflictingReceipts())
+                .flatMap(List::stream)
+                .forEach(receipt -> notes.add("contradicted by receipt %s (%s)"
+                        .formatted(
+                                receipt.receiptId(),
+                                receipt.reversed() ? "reversed" : receipt.declined() ? "declined" : "may be paid")));
+        Optional.ofNullable(payout.cancellation()).ifPresent(request -> notes.add("cancelled by " + request.actor()));
+        Optional.ofNullable(payout.writeOff()).ifPresent(request -> notes.add("written off by " + request.actor()));
+        Optional.ofNullable(payout.replaces()).ifPresent(key -> notes.add("replaces " + key));
+        Optional.ofNullable(payout.replacedBy()).ifPresent(key -> notes.add("replaced by " + key));
+        return notes.isEmpty() ? null : String.join("; ", notes);
     }
 }

@@ -11,7 +11,6 @@ import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Resolution;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
-import dev.payoutdb.core.text.CsvCells;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -128,7 +127,7 @@ final class ResolutionFile {
                                 .formatted(String.join(", ", input.getColumns())));
             }
             for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
-                if (isExportTrailer(row)) {
+                if (KeyColumn.isExportTrailer(row)) {
                     continue;
                 }
                 try {
@@ -148,12 +147,6 @@ final class ResolutionFile {
             }
         }
         return skippedCount;
-    }
-
-    private static boolean isExportTrailer(CsvInput.Row row) {
-        return row.getRawCell("idempotency_key").startsWith(CsvCells.TRAILER_PREFIX)
-                && row.columns().contains("version")
-                && row.getCell("version").isEmpty();
     }
 
     private static Iterable<Resolution> mergeRepeatedKeys(SpillFile<Resolution> partition, CsvInput input)
@@ -186,9 +179,7 @@ final class ResolutionFile {
             throw new InvalidRowException("bank_confirmation or --bank-confirmation must have 1 to %d characters"
                     .formatted(MAX_CONFIRMATION_LENGTH));
         }
-        // An export keeps a stored key's spaces. In any other file they are padding.
-        String key = CsvCells.removeTextMarker(
-                row.columns().contains("version") ? row.getRawCell("idempotency_key") : row.getCell("idempotency_key"));
+        String key = KeyColumn.readKey(row);
         try {
             PayoutValidator.validateKey("idempotency_key", key);
         } catch (InvalidPayoutException error) {

@@ -5,10 +5,8 @@ import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
-import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,33 +26,19 @@ public final class UncertainCommand {
         @Nullable
         Integer shard;
 
-        @Option(
-                names = "--limit",
-                paramLabel = "N",
-                defaultValue = "100",
-                description = "The most payouts to show. Default: ${DEFAULT-VALUE}.")
-        int limit;
-
-        record UncertainPayouts(List<Payout> payouts, boolean truncated) {}
+        @Mixin
+        PayoutListOptions list;
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
-            checkUsage(limit >= 1, "--limit must be at least 1");
-            List<Payout> payouts = operator.listPayouts(shard, PayoutState.UNCERTAIN).stream()
-                    .limit(limit + 1L)
-                    .toList();
-            UncertainPayouts result =
-                    new UncertainPayouts(payouts.subList(0, Math.min(limit, payouts.size())), payouts.size() > limit);
-            if (json) {
-                terminal.printJson(result);
-            } else if (payouts.isEmpty()) {
-                terminal.printLine("No payout is uncertain.");
-            } else {
-                terminal.printTable(PayoutCommand.createTable(result.payouts()));
-                terminal.printLine((result.truncated() ? "There are more. " : "")
-                        + "Next: payoutdb uncertain export --output FILE, and ask the bank about each");
-            }
-            return payouts.isEmpty() ? ExitCodes.OK : ExitCodes.ATTENTION;
+            return list.printPayouts(
+                            operator.listPayouts(shard, PayoutState.UNCERTAIN),
+                            terminal,
+                            json,
+                            "No payout is uncertain.",
+                            "Next: payoutdb uncertain export --output FILE, and ask the bank about each")
+                    ? ExitCodes.ATTENTION
+                    : ExitCodes.OK;
         }
     }
 

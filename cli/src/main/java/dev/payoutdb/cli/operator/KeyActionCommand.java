@@ -1,0 +1,272 @@
+package dev.payoutdb.cli.operator;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.payoutdb.cli.csv.CsvInput;
+import dev.payoutdb.cli.csv.CsvOptions;
+import dev.payoutdb.cli.support.CommandException;
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.PendingFile;
+import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.SpillFile;
+import dev.payoutdb.cli.support.Table;
+import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.cli.support.TotalsBuilder;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.Problem;
+import dev.payoutdb.client.model.Total;
+import dev.payoutdb.core.text.CsvCells;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * A command that acts on payouts named by arguments or by a file. It reads them first, shows their totals, and asks, so that
+ * a wrong file changes nothing.
+ */
+abstract class KeyActionCommand extends OperatorCommand {
+    private static final int BATCH_SIZE = 1_000;
+    private static final int CONCURRENT_BATCH_COUNT = 8;
+    private static final int MAX_SHOWN_COUNT = 20;
+
+    @Parameters(paramLabel = "KEY", description = "Idempotency keys.")
+    private List<String> keys = new ArrayList<>();
+
+    @Option(
+            names = "--file",
+            paramLabel = "F",
+            description = "An export, or any CSV file with the column idempotency_key.")
+    private @Nullable Path keyFile;
+
+    @Mixin
+    private CsvOptions csv;
+
+    @Option(names = "--dry-run", description = "Show the totals of the payouts, and change nothing.")
+    private boolean isDryRun;
+
+    @Option(names = "--report", paramLabel = "F", description = "Write the result for each key to this CSV file.")
+    private @Nullable Path reportPath;
+
+    @Mixin
+    private ConfirmationOption confirmation;
+
+    /** {@code result} is the past tense of the action, or an error's code. */
+    record KeyResult(String idempotencyKey, String result, String detail) {}
+
+    record Report(
+            boolean dryRun,
+            List<Total> selected,
+            Map<String, Long> counts,
+            List<KeyResult> failures,
+            List<KeyResult> successes) {}
+
+    /** Returns the question, with {@code %s} for the number of payouts. */
+    abstract String getQuestionFormat();
+
+    abstract List<Result> performAction(PayoutdbClient client, List<String> idempotencyKeys);
+
+    abstract KeyResult describeSuccess(String idempotencyKey, Payout payout);
+
+    /** Returns the payouts that the command's own options select, if any of those is given. */
+    Optional<Stream<Payout>> selectPayouts(PayoutdbClient client) {
+        return Optional.empty();
+    }
+
+    @Override
+    protected final boolean isLongRunning() {
+        return keys.isEmpty();
+    }
+
+    @Override
+    protected final int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
+            throws IOException, InterruptedException {
+        checkUsage(
+                reportPath == null
+                        || keyFile == null
+                        || !Files.exists(reportPath)
+                        || !Files.isSameFile(reportPath, keyFile),
+                "--report must not be --file");
+        try (SpillFile<String> selectedKeys = new SpillFile<>(new KeyCodec());
+                PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
+            TotalsBuilder totals = new TotalsBuilder();
+            AtomicLong keyCount = new AtomicLong();
+            readSelection(client, (key, payout) -> {
+                selectedKeys.append(key);
+                keyCount.incrementAndGet();
+                if (payout != null) {
+                    totals.add(new Total(
+                            null, payout.state(), payout.currency(), 1, BigInteger.valueOf(payout.amountMinor()), ""));
+                }
+            });
+            Report report = new Report(isDryRun, totals.build(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
+            long selectedCount = keyCount.get();
+            long unreadCount = selectedCount
+                    - report.selected().stream().mapToLong(Total::count).sum();
+            if (unreadCount > 0) {
+                terminal.printNote("warning: The totals lack %s payouts whose shards are unavailable."
+                        .formatted(Text.formatCount(unreadCount)));
+            }
+            if (!json && selectedCount > 0) {
+                terminal.printTable(PayRunCommand.createTotalsTable(report.selected()));
+            }
+            if (isDryRun || selectedCount == 0) {
+                terminal.printNote(selectedCount == 0 ? "No payout is selected." : "Dry run: nothing was changed.");
+            } else {
+                terminal.confirm(
+                        confirmation.isConfirmed,
+                        getQuestionFormat().formatted(Text.formatCount(selectedCount)),
+                        "yes");
+                try (Progress progress = terminal.startProgress("Sending", selectedCount)) {
+                    actOnKeys(
+                            client,
+                            selectedKeys,
+                            report,
+                            reportFile == null ? OutputStream.nullOutputStream() : reportFile.getOutput(),
+                            progress);
+                }
+                if (reportFile != null) {
+                    reportFile.commit();
+                }
+            }
+            printReport(report, terminal);
+            return report.failures().isEmpty() ? ExitCodes.OK : ExitCodes.ATTENTION;
+        }
+    }
+
+    private void readSelection(PayoutdbClient client, BiConsumer<String, @Nullable Payout> consumer)
+            throws IOException {
+        Optional<Stream<Payout>> selection = selectPayouts(client);
+        checkUsage(
+                Stream.of(!keys.isEmpty(), keyFile != null, selection.isPresent())
+                                .filter(isGiven -> isGiven)
+                                .count()
+                        == 1,
+                "Select the payouts in exactly one way, such as KEY or --file");
+        selection.ifPresent(payouts -> payouts.forEach(payout -> consumer.accept(payout.idempotencyKey(), payout)));
+        List<String> batch = new ArrayList<>(keys);
+        if (keyFile != null) {
+            try (CsvInput input = new CsvInput(keyFile, csv, List.of(KeyColumn.NAME))) {
+                for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
+                    if (!KeyColumn.isExportTrailer(row)) {
+                        batch.add(KeyColumn.readKey(row));
+                    }
+                    if (batch.size() == BATCH_SIZE) {
+                        lookUpKeys(client, batch, consumer);
+                        batch.clear();
+                    }
+                }
+            }
+        }
+        lookUpKeys(client, batch, consumer);
+    }
+
+    private static void lookUpKeys(
+            PayoutdbClient client, List<String> idempotencyKeys, BiConsumer<String, @Nullable Payout> consumer) {
+        List<Result> results = client.openSession().lookUpPayouts(idempotencyKeys);
+        for (int index = 0; index < results.size(); index++) {
+            Problem error = results.get(index).error();
+            if (error != null && List.of("not_found", "invalid_request").contains(error.code())) {
+                throw new CommandException(
+                        ExitCodes.NOT_FOUND,
+                        "No payout has the key '%s'. Nothing was changed.".formatted(idempotencyKeys.get(index)));
+            }
+            // One unavailable shard must not keep the other payouts from being cancelled.
+            boolean isShardUnavailable = error != null && error.isTransient() && !error.isUnanswered();
+            consumer.accept(
+                    idempotencyKeys.get(index),
+                    isShardUnavailable ? null : results.get(index).getOrThrow());
+        }
+    }
+
+    private void actOnKeys(
+            PayoutdbClient client,
+            SpillFile<String> selectedKeys,
+            Report report,
+            OutputStream reportOutput,
+            Progress progress)
+            throws IOException, InterruptedException {
+        reportOutput.write((CsvCells.BYTE_ORDER_MARK + CsvCells.formatRow(KeyColumn.NAME, "result", "detail"))
+                .getBytes(StandardCharsets.UTF_8));
+        int roundSize = BATCH_SIZE * CONCURRENT_BATCH_COUNT;
+        for (List<String> round = selectedKeys.readNext(roundSize);
+                !round.isEmpty();
+                round = selectedKeys.readNext(roundSize)) {
+            Iterator<String> roundKeys = round.iterator();
+            for (Result result : Iterables.concat(Tasks.runAll(
+                    Lists.partition(round, BATCH_SIZE),
+                    CONCURRENT_BATCH_COUNT,
+                    batch -> performAction(client, batch)))) {
+                Problem error = result.error();
+                KeyResult row = error == null
+                        ? describeSuccess(roundKeys.next(), result.getOrThrow())
+                        : new KeyResult(roundKeys.next(), error.code(), error.detail());
+                report.counts().merge(row.result(), 1L, Long::sum);
+                List<KeyResult> shown = error == null ? report.successes() : report.failures();
+                if (shown.size() < MAX_SHOWN_COUNT) {
+                    shown.add(row);
+                }
+                reportOutput.write(CsvCells.formatRow(
+                                CsvCells.quoteText(row.idempotencyKey()),
+                                row.result(),
+                                CsvCells.quoteText(row.detail()))
+                        .getBytes(StandardCharsets.UTF_8));
+            }
+            progress.advance(round.size());
+        }
+    }
+
+    private void printReport(Report report, Terminal terminal) {
+        if (json) {
+            terminal.printJson(report);
+        } else if (!report.counts().isEmpty()) {
+            Table table = new Table("KEY", "RESULT", "DETAIL");
+            Iterables.concat(report.failures(), report.successes())
+                    .forEach(row -> table.addRow(row.idempotencyKey(), row.result(), row.detail()));
+            terminal.printTable(table);
+            terminal.printLine(report.counts().entrySet().stream()
+                    .map(count -> Text.formatCount(count.getValue()) + " " + count.getKey())
+                    .collect(Collectors.joining(", ")));
+            if (report.counts().values().stream().mapToLong(Long::longValue).sum()
+                    > report.failures().size() + report.successes().size()) {
+                terminal.printNote("Not every key is shown. --report F lists all. Running the command again is safe.");
+            }
+        }
+    }
+
+    private static final class KeyCodec implements SpillFile.Codec<String> {
+        @Override
+        public void write(DataOutput output, String key) throws IOException {
+            output.writeUTF(key);
+        }
+
+        @Override
+        public String read(DataInput input) throws IOException {
+            return input.readUTF();
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package dev.payoutdb.cli.operator;
+
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Table;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayRunClient;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.Attribution;
+import dev.payoutdb.client.model.PayRun;
+import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.Total;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sums, lists, exports and cancels one pay run. */
+@Command(
+        name = "pay-run",
+        description = "Show, list, export or cancel a pay run.",
+        subcommands = {
+            PayRunCommand.ShowCommand.class,
+            PayRunCommand.ListCommand.class,
+            PayRunCommand.ExportCommand.class,
+            PayRunCommand.CancelRunCommand.class
+        })
+public final class PayRunCommand {
+    private PayRunCommand() {}
+
+    /** Fails for an unknown run, whose empty list would look like a run without problems. */
+    static PayRunClient openExistingPayRun(PayoutdbClient client, String payRunId) {
+        PayRunClient run = client.openSession().openPayRun(payRunId);
+        run.getSummary();
+        return run;
+    }
+
+    static Table createTotalsTable(List<Total> totals) {
+        Table table = new Table("STATE", ">PAYOUTS", ">AMOUNT", "CURRENCY");
+        totals.forEach(total -> table.addRow(
+                total.state() + (total.status() == null ? "" : ", " + total.status()),
+                Text.formatCount(total.count()),
+                Text.formatAmount(total.amountMinor(), total.currency()),
+                total.currency()));
+        return table;
+    }
+
+    private static void printSummary(PayRun run, Terminal terminal) {
+        terminal.printLine(
+                "Pay run %s is %s.".formatted(run.payRunId(), run.fullyPaid() ? "fully paid" : "not fully paid"));
+        Attribution cancellation = run.cancellation();
+        if (cancellation != null) {
+            terminal.printLine("Cancelled by %s: %s".formatted(cancellation.actor(), cancellation.reason()));
+            if (!run.cancelled()) {
+                terminal.printLine("The cancellation has not reached every shard. Run payoutdb pay-run cancel again.");
+            }
+        }
+        terminal.printTable(createTotalsTable(run.totals()));
+        printCount(terminal, "Replacements among these", run.replacementCount());
+        printCount(terminal, "Replaced outside this run", run.replacedElsewhereCount());
+        printCount(terminal, "Cancelled on request or written off", run.withdrawnCount());
+        printCount(terminal, "With an open conflict", run.conflictCount());
+        printCount(terminal, "Rows of its file that have no payout in this run", run.missingCount());
+        if (!run.owed().isEmpty()) {
+            terminal.printLine("Still owed (see payoutdb pay-run list --owed):");
+            terminal.printTable(createTotalsTable(run.owed()));
+        }
+    }
+
+    private static void printCount(Terminal terminal, String label, long count) {
+        if (count > 0) {
+            terminal.printLine(label + ": " + Text.formatCount(count));
+        }
+    }
+
+    abstract static class RunCommand extends OperatorCommand {
+        @Parameters(paramLabel = "ID", description = "The pay run's ID.")
+        String payRunId;
+    }
+
+    static final class LineFilter {
+        @Option(
+                names = "--owed",
+                description = "Only payouts that are pending or uncertain, or have failed and need a replacement.")
+        boolean onlyOwed;
+
+        @Option(
+                names = "--state",
+                paramLabel = "S",
+                description = "Only payouts in this state: ${COMPLETION-CANDIDATES}.")
+        @Nullable
+        PayoutState state;
+    }
+
+    @Command(
+            name = "show",
+            description = "Show counts and amounts by state. Exits with 4 unless the run is fully paid.")
+    static final class ShowCommand extends RunCommand {
+        @Override
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
+            PayRun run = client.openSession().openPayRun(payRunId).getSummary();
+            if (json) {
+                terminal.printJson(run);
+            } else {
+                printSummary(run, terminal);
+            }
+            return run.fullyPaid() ? ExitCodes.OK : ExitCodes.ATTENTION;
+        }
+    }
+
+    @Command(name = "list", description = "List the run's payouts. With --owed, exits with 4 if there is one.")
+    static final class ListCommand extends RunCommand {
+        @ArgGroup
+        LineFilter filter = new LineFilter();
+
+        @Mixin
+        PayoutListOptions list;
+
+        @Override
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
+            PayRunClient run = openExistingPayRun(client, payRunId);
+            boolean hasPayouts = list.printPayouts(
+                    filter.onlyOwed ? run.listOwedPayouts() : run.listPayouts(filter.state),
+                    terminal,
+                    json,
+                    "No payout of the run matches.",
+                    "payoutdb pay-run export writes them to a file.");
+            return hasPayouts && filter.onlyOwed ? ExitCodes.ATTENTION : ExitCodes.OK;
+        }
+    }
+
+    @Command(name = "export", description = "Write the run's payouts as CSV or JSON Lines.")
+    static final class ExportCommand extends RunCommand {
+        @ArgGroup
+        LineFilter filter = new LineFilter();
+
+        @Mixin
+        ExportOptions export;
+
+        @Override
+        protected boolean isLongRunning() {
+            return true;
+        }
+
+        @Override
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) throws IOException {
+            long payoutCount =
+                    client.openSession().openPayRun(payRunId).getSummary().payoutCount();
+            boolean isFiltered = filter.onlyOwed || filter.state != null;
+            export.saveExport(
+                    operator.exportPayRun(payRunId, filter.state, filter.onlyOwed),
+                    isFiltered ? 0 : payoutCount,
+                    terminal,
+                    json);
+            return ExitCodes.OK;
+        }
+    }
+
+    @Command(
+            name = "cancel",
+            description =
+                    "Stop the run's unsent payouts, and all that it gets later. Exits with 4 if it was too late for one.")
+    static final class CancelRunCommand extends RunCommand {
+        private static final int MAX_SHOWN_COUNT = 20;
+
+        @Mixin
+        ReasonOption reason;
+
+        @Mixin
+        ConfirmationOption confirmation;
+
+        @Override
+        protected boolean isLongRunning() {
+            return true;
+        }
+
+        @Override
+        protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) throws IOException {
+            terminal.confirm(
+                    confirmation.isConfirmed,
+                    "Cancel pay run %s? Nothing can be paid under this ID afterwards.".formatted(payRunId),
+                    "yes");
+            PayRunClient runClient = client.openSession().openPayRun(payRunId);
+            PayRun run = runClient.cancelPayRun(reason.text);
+            long cancelledCount = run.countPayouts(PayoutState.CANCELLED);
+            long tooLateCount = run.payoutCount() - cancelledCount;
+            if (json) {
+                terminal.printJson(run);
+            } else {
+                terminal.printTable(createTotalsTable(run.totals()));
+                terminal.printLine("%s payouts are cancelled. It was too late for %s."
+                        .formatted(Text.formatCount(cancelledCount), Text.formatCount(tooLateCount)));
+                if (tooLateCount > 0) {
+                    terminal.printTable(PayoutCommand.createTable(runClient.listPayouts(null).stream()
+                            .filter(payout -> payout.state() != PayoutState.CANCELLED)
+                            .limit(Math.min(tooLateCount, MAX_SHOWN_COUNT))
+                            .toList()));
+                    terminal.printLine("payoutdb pay-run export writes every payout with its state.");
+                }
+            }
+            return tooLateCount == 0 ? ExitCodes.OK : ExitCodes.ATTENTION;
+        }
+    }
+}

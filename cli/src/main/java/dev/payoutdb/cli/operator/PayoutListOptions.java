@@ -1,0 +1,44 @@
+package dev.payoutdb.cli.operator;
+
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.client.Listing;
+import dev.payoutdb.client.model.Payout;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Prints the first payouts of a list. */
+final class PayoutListOptions {
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            defaultValue = "100",
+            description = "The most payouts to show. Default: ${DEFAULT-VALUE}.")
+    private int limit;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    record PayoutList(List<Payout> payouts, boolean truncated) {}
+
+    /** Prints a table and {@code nextStep}, or else {@code emptyMessage}. Returns whether there is a payout. */
+    boolean printPayouts(
+            Listing<Payout> listing, Terminal terminal, boolean json, String emptyMessage, String nextStep) {
+        if (limit < 1) {
+            throw new ParameterException(command.commandLine(), "--limit must be at least 1");
+        }
+        List<Payout> payouts = listing.stream().limit(limit + 1L).toList();
+        PayoutList result = new PayoutList(payouts.subList(0, Math.min(limit, payouts.size())), payouts.size() > limit);
+        if (json) {
+            terminal.printJson(result);
+        } else if (payouts.isEmpty()) {
+            terminal.printLine(emptyMessage);
+        } else {
+            terminal.printTable(PayoutCommand.createTable(result.payouts()));
+            terminal.printLine((result.truncated() ? "There are more. " : "") + nextStep);
+        }
+        return !payouts.isEmpty();
+    }
+}
