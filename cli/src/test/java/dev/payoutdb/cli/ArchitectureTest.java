@@ -113,7 +113,7 @@ class ArchitectureTest {
                 List.of("state"),
                 List.of("shard", "reads"),
                 List.of("commit"),
-                List.of("writes", "outbox", "replication", "admin"),
+                List.of("writes", "outbox", "replication", "admin", "configuration"),
                 List.of("failover", "reconciliation"));
         for (int level = 0; level < levels.size(); level++) {
             for (String name : levels.get(level)) {

@@ -8,7 +8,6 @@ import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ZooKeeperConfig;
 import dev.payoutdb.server.coordinator.Coordinator;
-import dev.payoutdb.server.coordinator.RecordFile;
 import dev.payoutdb.server.coordinator.zookeeper.DamagedDatabaseException;
 import dev.payoutdb.server.coordinator.zookeeper.EnsembleConfig;
 import dev.payoutdb.server.coordinator.zookeeper.ZooKeeperStore;

@@ -299,7 +299,13 @@ public final class Machine {
                 witness.start();
             }
             case GATEWAY -> {
-                Gateway gateway = new Gateway(environment, cluster.getBank().connect(spec.name(), loop), store);
+                Gateway gateway = new Gateway(
+                        environment,
+                        new SimulatedProviders(
+                                cluster,
+                                environment::getTopology,
+                                () -> cluster.getBank().connect(spec.name(), loop)),
+                        store);
                 stopAction = gateway::stop;
                 gateway.start();
             }

@@ -22,6 +22,7 @@ import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.Violation;
 import dev.payoutdb.simulation.runtime.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class SimulatedCluster {
     private final ProtocolMonitor monitor;
     private final GrantMonitor grantMonitor;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
+    private final Map<String, String> providerByKey = new HashMap<>();
     private Topology topology;
 
     public SimulatedCluster(World world, ClusterConfig config) {
@@ -93,6 +95,11 @@ public final class SimulatedCluster {
 
     public SimulatedBank getBank() {
         return bank;
+    }
+
+    /** Returns the provider that last got each key, unless that is the original one. */
+    Map<String, String> getProviderByKey() {
+        return providerByKey;
     }
 
     public SimulatedEnsemble getEnsemble() {

@@ -1,4 +1,4 @@
-package dev.payoutdb.server.coordinator;
+package dev.payoutdb.server.process;
 
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.ClusterRecords;
@@ -14,18 +14,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A coordinator's durable copy of the {@link ClusterRecords}: a format version, a checksum and the content in Base64. */
-public final class RecordFile {
+final class RecordFile {
     private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
     private static final String FORMAT_VERSION = "1";
 
     private final Path path;
 
-    public RecordFile(Path path) {
+    RecordFile(Path path) {
         this.path = path;
     }
 
     /** Returns no records if the file is missing or damaged. The other coordinators then supply them. */
-    public ClusterRecords readRecords() {
+    ClusterRecords readRecords() {
         try {
             String text = Files.readString(path, StandardCharsets.ISO_8859_1);
             String content = text.substring(text.lastIndexOf(' ') + 1).strip();
@@ -41,7 +41,7 @@ public final class RecordFile {
         }
     }
 
-    public void writeRecords(ClusterRecords records) {
+    void writeRecords(ClusterRecords records) {
         try {
             DurableFiles.writePrivateFile(path, formatFile(Base64.getEncoder().encodeToString(records.toByteArray())));
         } catch (IOException e) {

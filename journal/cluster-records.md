@@ -1,0 +1,32 @@
+# Site declarations and token revocations
+
+## Problem
+
+A coordinator with an old disk and one that was down form a ZooKeeper quorum that lacks an acknowledged write. When the
+third returns, ZooKeeper truncates its log, so a withdrawn site was declared lost again. Separately, each router had its
+own credential file, so a router that was added later accepted a revoked token.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Revocations in ZooKeeper | They would roll back in the same way. |
+| Both in a shard's log | A router could not start while that shard is down. Declarations are needed when shards are full. |
+| Trust a declaration only after all three coordinators were in contact | A site is declared lost when one of them is gone. |
+| Copies that only grow, beside ZooKeeper | Chosen |
+
+Each coordinator stores a copy in a file. Revoked hashes merge as a union, and a site's history by version. Coordinators and
+routers compare digests twice a second. ZooKeeper still orders concurrent declarations, and gets back what it has forgotten. A
+declaration is acknowledged once two coordinators have stored it.
+
+The first design let routers carry sites too, as further copies. A router that outlives a rehearsal would then bring its
+declarations into the new cluster, so they carry only revocations.
+
+Only an explicit entry in a credential file revokes a token. If a missing entry did, one wrong file would lock everyone out permanently.
+
+## Costs
+
+- A starting router accepts no token until it has the revocations from a coordinator that has heard from another.
+- While the one surviving copy of a withdrawal is down, and the other disk that had it is old, the site counts as lost.
