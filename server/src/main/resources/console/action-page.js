@@ -13,11 +13,12 @@ const ACTIONS_PER_SHARD = 2000;
 const describeAction = ({ action, state }) => capitalize(formatLabel(action)) + (state ? ` as ${state}` : '');
 
 const getSubject = (action) =>
-  action.idempotency_key ?? action.pay_run_id ?? action.ledger_id ?? `shard ${action.shard}`;
+  action.idempotency_key ?? action.pay_run_id ?? action.ledger_id ?? action.field ?? `shard ${action.shard}`;
 
 function describeSettlement({ withhold_keys, release_accounts }) {
   return [
-    withhold_keys && html('div.muted', 'Withheld keys: ', withhold_keys.length > 0 ? joinUserTexts(withhold_keys) : 'none'),
+    withhold_keys &&
+      html('div.muted', 'Withheld keys: ', withhold_keys.length > 0 ? joinUserTexts(withhold_keys) : 'none'),
     release_accounts && html('div.muted', 'Released accounts: ', joinUserTexts(release_accounts)),
   ];
 }

@@ -76,7 +76,7 @@ export function openActionDialog({ title, description, fields = [], needsReason 
       fields,
       needsReason && createTextField('reason', 'Reason (recorded with your name)'),
       errorText,
-      html('footer', createCloseButton('Cancel'), submitButton),
+      html('footer', cancelButton, submitButton),
     ),
   );
 }

@@ -33,7 +33,12 @@ function formatDecimal(amountMinor, currency) {
   return fractionDigits === 0 ? whole : `${whole}.${fraction}`;
 }
 
-export const formatMoney = (amountMinor, currency) => `${formatDecimal(amountMinor, currency)} ${currency}`;
+/** A bank's receipt may have any currency code, and a negative amount. */
+export function formatMoney(amountMinor, currency) {
+  return fractionDigitsByCurrency[currency] >= 0 && amountMinor >= 0
+    ? `${formatDecimal(amountMinor, currency)} ${currency}`
+    : `${formatCount(amountMinor)} minor units of ${currency}`;
+}
 
 /** Sums the API's totals to one text for each currency. It reads `amount`, because JSON.parse rounds `amount_minor`. */
 export function formatAmounts(totals) {
@@ -46,6 +51,9 @@ export function formatAmounts(totals) {
 
 /** Returns, for example, `3 payouts (18.50 USD)`. */
 export function formatTotals(totals) {
-  const count = formatNoun(sumBy(totals, (total) => total.count), 'payout');
+  const count = formatNoun(
+    sumBy(totals, (total) => total.count),
+    'payout',
+  );
   return totals.length > 0 ? `${count} (${formatAmounts(totals).join(', ')})` : count;
 }

@@ -19,11 +19,14 @@ const createSitesLink = () => createLink('#/cluster', 'Sites');
 
 const ACTIONS_BY_CODE = {
   awaiting_sign_off: createOpenIncidentLink,
+  restore_unfinished: createOpenIncidentLink,
+  history_incomplete: createOpenIncidentLink,
   reconciling: createOpenIncidentLink,
   unresolved_payouts: () => createIncidentLink(({ totals }) => countPayouts(totals, UNRESOLVED_FILTER) > 0),
   uncertain_payouts: () => createLink('#/uncertain', 'Review'),
   unpaid_payouts: () => createLink('#/owed', 'Review'),
-  receipt_conflict: () => createLink('#/conflicts', 'Review'),
+  receipt_conflict: () => createLink('#/receipts', 'Review'),
+  unexplained_receipts: () => createLink('#/receipts', 'Review'),
   outbox_paused: () => createResumeButton('Resume', store.shards),
   site_declared_lost: createSitesLink,
   witness_filling: createSitesLink,

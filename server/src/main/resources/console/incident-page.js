@@ -181,7 +181,7 @@ function createLedgerCard({ ledgers }) {
       html('td.number', html('button.link', { onclick: () => openLedgerDialog(ledger) }, 'Details')),
     ),
   );
-  const headings = ['Ledger', 'Primary', '>Log positions', '>Payouts', 'Sources', 'Bank comparison', 'Sign-off', ''];
+  const headings = ['Ledger', 'Primary', '>Log positions', '>Payouts', 'Sources', 'Bank log', 'Sign-off', ''];
   return createCard('Ledgers', null, createTable(headings, rows));
 }
 

@@ -1,4 +1,4 @@
-// The pages that are one list: incidents, uncertain and owed payouts, conflicts and search results.
+// The pages that are one list: incidents, uncertain and owed payouts, and search results.
 
 import { iteratePages } from './api.js';
 import { createAmounts, createBadge, createCard, createEmptyState, createTable } from './components.js';
@@ -76,17 +76,6 @@ export function mountOwedPage(container) {
     showOwedPayouts(table, filter, 'No such payout is owed.');
   });
   container.append(createCard('Owed payouts', 'A returned payout counts as declined.', form.element, table.element));
-}
-
-export function mountConflictPage(container) {
-  const table = createPayoutTable();
-  table.show({
-    createPages: () => iteratePages('/v1/payouts', { conflict: true, allow_partial: true }),
-    emptyText: 'No receipt contradicts a payout.',
-  });
-  container.append(
-    createCard('Payouts with a conflicting receipt', 'The worker may be paid twice or wrongly.', table.element),
-  );
 }
 
 export function mountSearchPage(container) {

@@ -6,16 +6,11 @@ import { mountClusterPage } from './cluster-page.js';
 import { html, updateChildren } from './dom.js';
 import { formatDuration, formatShards, sumBy } from './format.js';
 import { mountIncidentPage } from './incident-page.js';
-import {
-  mountConflictPage,
-  mountIncidentListPage,
-  mountOwedPage,
-  mountSearchPage,
-  mountUncertainPage,
-} from './list-pages.js';
+import { mountIncidentListPage, mountOwedPage, mountSearchPage, mountUncertainPage } from './list-pages.js';
 import { parseLocation } from './location.js';
 import { mountOverviewPage } from './overview-page.js';
 import { mountPayRunPage } from './pay-run-page.js';
+import { mountReceiptPage } from './receipt-page.js';
 import { isOutOfDate, startPolling, store } from './store.js';
 
 /** `mount(container, argument)` builds a page. It may return a function that updates it after each poll. */
@@ -39,7 +34,7 @@ const PAGES = [
     getAlertCount: () => sumBy(store.shards ?? [], (shard) => shard.uncertain_count),
   },
   { path: 'owed', label: 'Owed', mount: mountOwedPage },
-  { path: 'conflicts', label: 'Conflicts', mount: mountConflictPage },
+  { path: 'receipts', label: 'Receipts', mount: mountReceiptPage },
   { path: 'pay-runs', label: 'Pay runs', mount: mountPayRunPage },
   { path: 'search', label: 'Search', mount: mountSearchPage },
   { path: 'cluster', label: 'Cluster', mount: mountClusterPage },

@@ -37,7 +37,7 @@ export function describeConflicts({ late_receipt, conflicting_receipts = [] }) {
     [
       `${receipt_id}:`,
       explanation,
-      currency && `It names ${formatCount(amount_minor)} minor units of ${currency}.`,
+      currency && `It names ${formatMoney(amount_minor, currency)}.`,
       reversed && 'The bank reversed it.',
     ]
       .filter(Boolean)

@@ -15,6 +15,7 @@ import dev.payoutdb.testbed.cluster.WitnessLayout;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -66,10 +67,15 @@ class ConsolePhoneIT {
     private static String restartEastRouterWithTls(LocalCluster cluster) throws IOException {
         int port = URI.create(cluster.getClusterFile().getApiUrl(LocalCluster.EAST))
                 .getPort();
-        Path topology = cluster.getDirectory().resolve("config/topology.json");
         cluster.terminate("router-east");
-        DurableFiles.writePrivateFile(
-                topology, Files.readString(topology).replace("\"127.0.0.1:" + port + '"', "\"LOCALHOST:" + port + '"'));
+        try (DirectoryStream<Path> topologies =
+                Files.newDirectoryStream(cluster.getDirectory().resolve("config"), "topology*.json")) {
+            for (Path topology : topologies) {
+                DurableFiles.writePrivateFile(
+                        topology,
+                        Files.readString(topology).replace("\"127.0.0.1:" + port + '"', "\"LOCALHOST:" + port + '"'));
+            }
+        }
         cluster.start("router-east");
         return "https://localhost:" + port;
     }

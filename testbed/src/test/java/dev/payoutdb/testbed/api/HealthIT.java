@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,13 @@ class HealthIT {
         });
     }
 
+    @AfterEach
+    void endFaults() {
+        api.cluster.heal();
+        api.cluster.resumeReplication(ReplicationScope.ALL);
+        api.cluster.resume("witness-0-west", "witness-0-central");
+    }
+
     @Test
     void knowsEveryVersionAndDescribesEveryMetric() throws IOException {
         List<ObjectNode> payroll = createPayroll("metrics", 10);
@@ -91,7 +99,6 @@ class HealthIT {
 
         assertThat(awaitCondition("standby_lag_unknown").get("message").asText())
                 .contains("Not replicated");
-        api.cluster.resumeReplication(ReplicationScope.ALL);
     }
 
     @Test
@@ -119,7 +126,6 @@ class HealthIT {
         assertThat(problem.get("detail").asText()).contains("fewer than two witnesses");
         assertThat(awaitCondition("no_witness_quorum").get("title").asText()).isEqualTo("Shards 0,1");
         assertThat(api.auditor.getJson("/v1/health").at("/owed/count").isNull()).isTrue();
-        api.cluster.resume("witness-0-west", "witness-0-central");
     }
 
     @Test
@@ -130,7 +136,6 @@ class HealthIT {
         api.cluster.partition(LocalCluster.WEST, LocalCluster.CENTRAL);
 
         assertThat(awaitCondition("router_isolated").get("remedy").asText()).contains("router-east");
-        api.cluster.heal();
     }
 
     @Test

@@ -54,6 +54,7 @@ public final class StaticFiles {
             "payout-dialogs.js",
             "payout-table.js",
             "phone.css",
+            "receipt-page.js",
             "settlement-dialog.js",
             "store.js");
 
