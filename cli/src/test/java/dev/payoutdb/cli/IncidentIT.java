@@ -48,8 +48,7 @@ class IncidentIT extends AbstractCommandTest {
         Tasks.runAll(
                 keys,
                 keys.size(),
-                key -> session.submitPayout(
-                        new PayoutRequest(key, "a.b/c", 100, "USD", DESTINATION, "May\u202e", null, null)));
+                key -> session.submitPayout(new PayoutRequest(key, "a.b/c", 100, "USD", DESTINATION)));
         Session reader = client.openSession(session.getToken()).withMaxStaleness(Duration.ofHours(1));
         keys.forEach(key ->
                 assertThat(reader.findPayout(key)).map(Payout::idempotencyKey).contains(key));
@@ -57,8 +56,9 @@ class IncidentIT extends AbstractCommandTest {
         assertThat(reader.listAccountPayouts("a.b/c").stream()).hasSize(keys.size());
         assertThatThrownBy(() -> session.submitPayout(new PayoutRequest("..", "a.b/c", 101, "USD", DESTINATION)))
                 .isInstanceOf(PayoutdbException.IdempotencyConflictException.class);
-        assertThat(runCommand(0, "payout", "--account", "a.b/c", "--json").output())
-                .contains("=ключ", "May\\u202e")
+        assertThat(runCommand(0, "payout", "--account", "a.b/c").output()).contains("=ключ");
+        assertThat(runCommand(9, "payout", "=ключ\u202e").errorOutput())
+                .contains("=ключ\\u202e")
                 .doesNotContain("\u202e");
         awaitShard(shard -> Long.valueOf(0).equals(shard.pendingCount())
                 && Long.valueOf(keys.size()).equals(shard.payoutCount()));

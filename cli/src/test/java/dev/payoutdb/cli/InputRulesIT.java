@@ -10,6 +10,7 @@ import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +49,9 @@ class InputRulesIT extends AbstractCommandTest {
         Payout.Commit commit =
                 client.openSession().findPayout("k").orElseThrow().commit();
         SessionToken empty = SessionToken.createEmpty(new ObjectMapper()
-                .readTree(cluster.getDirectory().resolve("topology.json").toFile())
+                .readTree(new ClusterDirectory(cluster.getDirectory())
+                        .getTopologyFile()
+                        .toFile())
                 .get("cluster_id")
                 .asText());
         for (SessionToken token :

@@ -189,10 +189,18 @@ final class PayoutAudit {
 
     /** Only a lost request, or a crashed gateway's batch that no recorder can attest, may leave a payout uncertain. */
     private boolean isUncertaintyExplained(PayoutModel logged) {
-        return cluster.getTopology().getSetting(Setting.PROVIDER_REQUEST_BOUND_MS) == 0
+        return !isResendExpected(logged)
                 && (cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
                         || (cluster.hasGatewayCrashed(logged.getLastBatch())
                                 && !cluster.getGrantMonitor().canAttest(logged)));
+    }
+
+    /** The provider's bound permits one resend, unless the bank has a receipt that this cluster did not cause. */
+    private boolean isResendExpected(PayoutModel logged) {
+        return cluster.getTopology().getSetting(Setting.PROVIDER_REQUEST_BOUND_MS) != 0
+                && !logged.wasResentAfterBound()
+                && cluster.getBank().getReceipts().stream()
+                        .noneMatch(receipt -> cluster.getBank().isForeign(receipt.getIdempotencyKey()));
     }
 
     /** Returns whether a forced failover discarded a replacement of {@code logged} that had reached the bank. */

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.history;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -94,10 +95,7 @@ public final class LogModel {
                         content.getClaim().getAccountId());
             case PAYOUT -> applyPayout(record);
             case BATCH -> applyBatch(record);
-            case OUTCOME ->
-                content.getOutcome()
-                        .getReceiptsList()
-                        .forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), record.position()));
+            case OUTCOME -> applyOutcome(content.getOutcome(), record.position());
             case UNEXPLAINED_RECEIPT -> {
                 if (content.getUnexplainedReceipt().getKind() == UnexplainedReceipt.Kind.NEVER_SENT) {
                     applyReceipt(content.getUnexplainedReceipt().getIdempotencyKey(), record.position());
@@ -146,6 +144,19 @@ public final class LogModel {
             PayoutModel payout = payouts.get(key);
             verify(payout != null, "batch-of-unknown-key", "shard=%s batched key=%s", shard, key);
             requireNonNull(payout).lastBatch = record;
+        }
+    }
+
+    private void applyOutcome(BatchOutcome outcome, long position) {
+        outcome.getReceiptsList().forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), position));
+        for (String key : outcome.getUnsentKeysList()) {
+            PayoutModel payout = requireNonNull(payouts.get(key));
+            verify(
+                    !payout.wasResentAfterBound() || payout.provenUnsentBatchPosition == outcome.getBatchPosition(),
+                    "second-resend",
+                    "key=%s",
+                    key);
+            payout.provenUnsentBatchPosition = outcome.getBatchPosition();
         }
     }
 

@@ -16,6 +16,9 @@ public final class PayoutModel {
 
     boolean hasReceipt;
 
+    /** The batch that the provider's bound has proven unsent, or 0. */
+    long provenUnsentBatchPosition;
+
     PayoutModel(CommittedRecord creation) {
         this.creation = creation;
     }
@@ -35,5 +38,9 @@ public final class PayoutModel {
     /** Returns whether a receipt is committed. */
     public boolean hasReceipt() {
         return hasReceipt;
+    }
+
+    public boolean wasResentAfterBound() {
+        return provenUnsentBatchPosition != 0;
     }
 }

@@ -163,8 +163,8 @@ class ReadConsistencyTest extends Scenario {
         cluster.runFor(1_000);
         assertError(readWithToken(key, 1, getNewestLedger().getEndPosition() + 1), ErrorCode.INVALID_TOKEN);
         assertError(readWithToken(key, 2, 1), ErrorCode.INVALID_TOKEN);
-        assertRefused(readWithToken(key, 2, 1_000_000));
-        assertRefused(readWithToken(key, 99, 1));
+        assertError(readWithToken(key, 2, 1_000_000), ErrorCode.INVALID_TOKEN);
+        assertError(readWithToken(key, 99, 1), ErrorCode.INVALID_TOKEN);
     }
 
     @SeededTest

@@ -33,6 +33,7 @@ final class ReceiptLogFollower {
         long nextScanAtMs;
         long retryDelayMs = MIN_RETRY_DELAY_MS;
         long reachedEndAtMs;
+        long coveredUntilMs = Long.MIN_VALUE;
         boolean running;
 
         /** Whether an assumption waits for the end of this log. */
@@ -121,12 +122,15 @@ final class ReceiptLogFollower {
     private void startScan(String provider, Subscription subscription) {
         boolean isPeriodic = !subscription.blocksSending;
         subscription.running = true;
+        // A gateway may answer a periodic scan with a last page that is up to one interval old.
+        long coveredUntilMs = context.getMonotonicMs() - getIntervalMs();
         scans.scanNewReceipts(provider, isPeriodic, lastPage -> {
             long nowMs = context.getMonotonicMs();
             subscription.running = false;
             if (lastPage.isPresent()) {
                 subscription.blocksSending = false;
                 subscription.reachedEndAtMs = nowMs;
+                commitLog.awaitAllApplied(() -> subscription.coveredUntilMs = coveredUntilMs);
                 subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
                 subscription.nextScanAtMs = nowMs + lastPage.orElseThrow().getNextRoundDelayMs();
                 startDueScans();
@@ -150,6 +154,15 @@ final class ReceiptLogFollower {
         } else {
             appendSteps.run();
         }
+    }
+
+    /** Returns the monotonic time up to which the receipts of {@code provider} are applied to the state. */
+    long getCoveredUntilMs(String provider) {
+        return state.getConfiguration().listSameBank(provider).stream()
+                .map(subscriptions::get)
+                .mapToLong(subscription -> subscription == null ? Long.MIN_VALUE : subscription.coveredUntilMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     private long getIntervalMs() {

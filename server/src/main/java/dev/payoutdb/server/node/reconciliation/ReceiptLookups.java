@@ -1,15 +1,10 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyList;
-import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.StoredPayout;
-import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.Ledger;
@@ -17,21 +12,17 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Looks up, in bulk, the payouts that a receipt could still settle or reconstruct. It repeats that, less and less
- * often, for as long as there are any. An empty lookup proves nothing, unless the provider's bound is configured.
+ * often, for as long as there are any. An empty lookup proves nothing, except as {@link ResendProofs} decides.
  */
 final class ReceiptLookups {
     private static final int KEYS_PER_LOOKUP = 1_000;
@@ -41,14 +32,11 @@ final class ReceiptLookups {
 
     private final ShardContext context;
     private final Scope scope;
-    private final CommitLog commitLog;
+    private final ResendProofs resendProofs;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
     private final BooleanSupplier mayReconstruct;
     private final ShardState state;
-
-    /** When this primary first saw each batch closed. No request of the batch began after that. */
-    private final Map<Long, Long> batchClosedAtMs = new HashMap<>();
 
     private long passIntervalMs = MIN_PASS_INTERVAL_MS;
     private long lastPassAtMs = ShardContext.NEVER_MS;
@@ -60,13 +48,13 @@ final class ReceiptLookups {
     ReceiptLookups(
             ShardContext context,
             Scope scope,
-            CommitLog commitLog,
+            ResendProofs resendProofs,
             ReceiptReader reader,
             ReceiptVerifier verifier,
             BooleanSupplier mayReconstruct) {
         this.context = context;
         this.scope = scope;
-        this.commitLog = commitLog;
+        this.resendProofs = resendProofs;
         this.reader = reader;
         this.verifier = verifier;
         this.mayReconstruct = mayReconstruct;
@@ -182,8 +170,9 @@ final class ReceiptLookups {
     private void lookUp(String provider, List<StoredPayout> payouts, Consumer<Boolean> onFinished) {
         KeyList.Builder keys = KeyList.newBuilder();
         payouts.forEach(payout -> keys.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey()));
-        List<StoredPayout> pastBound =
-                payouts.stream().filter(this::isPastProviderBound).toList();
+        List<StoredPayout> pastBound = payouts.stream()
+                .filter(payout -> resendProofs.isCandidate(provider, payout))
+                .toList();
         ReceiptRead read =
                 ReceiptRead.newBuilder().setLookup(keys).setIncludeBodies(true).build();
         reader.readProvider(
@@ -198,42 +187,8 @@ final class ReceiptLookups {
                                             receipt.getInvalidReason().isEmpty())
                                     .toList(),
                             ReceiptVerifier.PROVIDER_SOURCE);
-                    appendUnsentProofs(pastBound, receipts);
+                    resendProofs.appendProofs(pastBound, keys.getIdempotencyKeysList(), receipts);
                 },
                 onFinished);
-    }
-
-    /** An open batch has no bound, because its gateway may be paused just before the write. */
-    private boolean isPastProviderBound(StoredPayout payout) {
-        long boundMs = context.getSetting(Setting.PROVIDER_REQUEST_BOUND_MS);
-        if (boundMs == 0
-                || payout.getState() != PayoutState.UNCERTAIN
-                || payout.getBatchPosition() == 0
-                || state.getOpenBatches().containsKey(payout.getBatchPosition())) {
-            return false;
-        }
-        long nowMs = context.getMonotonicMs();
-        return nowMs - batchClosedAtMs.computeIfAbsent(payout.getBatchPosition(), _ -> nowMs) > boundMs;
-    }
-
-    private void appendUnsentProofs(List<StoredPayout> pastBound, List<Receipt> receipts) {
-        Set<String> receivedKeys =
-                receipts.stream().map(Receipt::getIdempotencyKey).collect(Collectors.toSet());
-        if (receivedKeys.contains("")) {
-            // An invalid receipt without a key may be that of any of the payouts.
-            return;
-        }
-        Map<Long, BatchOutcome.Builder> proofs = new TreeMap<>();
-        for (StoredPayout payout : pastBound) {
-            if (!receivedKeys.contains(payout.getEvidence().getIdempotencyKey())) {
-                proofs.computeIfAbsent(
-                                payout.getBatchPosition(),
-                                position -> BatchOutcome.newBuilder()
-                                        .setBatchPosition(position)
-                                        .setDisposition(BatchOutcome.Disposition.PROVEN_UNSENT))
-                        .addUnsentKeys(payout.getEvidence().getIdempotencyKey());
-            }
-        }
-        proofs.values().forEach(proof -> commitLog.append(LogRecord.newBuilder().setOutcome(proof)));
     }
 }

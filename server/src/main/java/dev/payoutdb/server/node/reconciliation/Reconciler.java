@@ -74,17 +74,17 @@ public final class Reconciler implements StateListener {
         RestoreDetector restoreDetector = new RestoreDetector(state, commitLog);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
         stores = new StoreCrossCheck(context, reader, verifier, prefetch, isGatewayPulling);
-        lookups = new ReceiptLookups(
-                context,
-                scope,
-                commitLog,
-                reader,
-                verifier,
-                () -> state.getLedgers().areAllReconciled());
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
                 new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
         logFollower = new ReceiptLogFollower(context, scope, commitLog, scans, notices);
+        lookups = new ReceiptLookups(
+                context,
+                scope,
+                new ResendProofs(context, commitLog, logFollower::getCoveredUntilMs),
+                reader,
+                verifier,
+                () -> state.getLedgers().areAllReconciled());
         forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, scans);
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
     }

@@ -57,7 +57,11 @@ final class OutboxTransitions {
             case ABANDONED -> closeBatch(batchPosition).forEach(key -> releaseMember(key, batchPosition, stamp));
             case CLOSED -> closeBatch(batchPosition).forEach(key -> markUncertain(key, stamp));
             case OVERDUE -> markOverdue(batchPosition, stamp);
-            case PROVEN_UNSENT -> outcome.getUnsentKeysList().forEach(key -> releaseMember(key, batchPosition, stamp));
+            case PROVEN_UNSENT ->
+                outcome.getUnsentKeysList().forEach(key -> {
+                    releaseMember(key, batchPosition, stamp);
+                    updater.markResentAfterBound(state.getPayoutView(key));
+                });
             case UNRECOGNIZED ->
                 throw new IllegalStateException("Unknown disposition=" + outcome.getDispositionValue());
         }

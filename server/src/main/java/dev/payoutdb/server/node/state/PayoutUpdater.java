@@ -83,6 +83,11 @@ final class PayoutUpdater {
         updateAggregates(before, payout.setBatchPosition(batchPosition), stamp);
     }
 
+    /** Sets a field that clients do not see, and so keeps the version. */
+    void markResentAfterBound(StoredPayoutOrBuilder current) {
+        openForUpdate(current).setResentAfterBound(true);
+    }
+
     /** Records whether an earlier payout in the chain of replacements may be paid. */
     void setReplacesPaidPayout(StoredPayoutOrBuilder current, boolean replacesPaid, RecordStamp stamp) {
         if (!state.ledgers.isOfFormatVersion1(current)) {

@@ -1,0 +1,86 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredUnexplainedReceipt;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.UnexplainedReceipts;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Decides when {@code provider_request_bound_ms} proves that an uncertain payout never arrived. After the bound, both a lookup and
+ * the receipt log of the bank that got the request must lack its key. A receipt for any other key may be this payout's, under a
+ * key that the bank has altered. A payout is resent at most once, which limits the damage of a proof that is wrong nevertheless.
+ */
+final class ResendProofs {
+    private final ShardContext context;
+    private final CommitLog commitLog;
+    private final ToLongFunction<String> getLogCoveredUntilMs;
+
+    /** When this primary first saw each batch closed. No request of the batch began after that. */
+    private final Map<Long, Long> batchClosedAtMs = new HashMap<>();
+
+    /** {@code getLogCoveredUntilMs} gives the time up to which a provider's receipts are applied to the state. */
+    ResendProofs(ShardContext context, CommitLog commitLog, ToLongFunction<String> getLogCoveredUntilMs) {
+        this.context = context;
+        this.commitLog = commitLog;
+        this.getLogCoveredUntilMs = getLogCoveredUntilMs;
+    }
+
+    /** Returns whether a lookup that starts now can complete the proof. */
+    boolean isCandidate(String provider, StoredPayout payout) {
+        long boundMs = context.getSetting(Setting.PROVIDER_REQUEST_BOUND_MS);
+        // An open batch has no bound, because its gateway may be paused just before the write.
+        if (boundMs == 0
+                || payout.getResentAfterBound()
+                || payout.getState() != PayoutState.UNCERTAIN
+                || payout.getBatchPosition() == 0
+                || context.getState().getOpenBatches().containsKey(payout.getBatchPosition())) {
+            return false;
+        }
+        long closedAtMs = batchClosedAtMs.computeIfAbsent(payout.getBatchPosition(), _ -> context.getMonotonicMs());
+        return getLogCoveredUntilMs.applyAsLong(provider) > closedAtMs + boundMs;
+    }
+
+    /** {@code receipts} is the whole answer to a lookup of {@code requestedKeys}, which include those of {@code candidates}. */
+    void appendProofs(List<StoredPayout> candidates, List<String> requestedKeys, List<Receipt> receipts) {
+        if (candidates.isEmpty()) {
+            return;
+        }
+        Set<String> receivedKeys =
+                receipts.stream().map(Receipt::getIdempotencyKey).collect(Collectors.toSet());
+        UnexplainedReceipts unexplained = context.getState().getUnexplainedReceipts();
+        if (!Set.copyOf(requestedKeys).containsAll(receivedKeys) || unexplained.countUnaccepted() > 0) {
+            return;
+        }
+        long lastFindingAtMs =
+                unexplained.scanFindings(Math.max(0, unexplained.getState().getLastSequence() - 1), 1).stream()
+                        .mapToLong(StoredUnexplainedReceipt::getFoundAtMs)
+                        .max()
+                        .orElse(Long.MIN_VALUE);
+        Map<Long, BatchOutcome.Builder> proofs = new TreeMap<>();
+        for (StoredPayout payout : candidates) {
+            String key = payout.getEvidence().getIdempotencyKey();
+            if (!receivedKeys.contains(key) && payout.getCreatedAtMs() > lastFindingAtMs) {
+                proofs.computeIfAbsent(
+                                payout.getBatchPosition(),
+                                position -> BatchOutcome.newBuilder()
+                                        .setBatchPosition(position)
+                                        .setDisposition(BatchOutcome.Disposition.PROVEN_UNSENT))
+                        .addUnsentKeys(key);
+            }
+        }
+        proofs.values().forEach(proof -> commitLog.append(LogRecord.newBuilder().setOutcome(proof)));
+    }
+}
