@@ -5,6 +5,7 @@ info:
   description: |
     The HTTP API of the routers. A `client` credential may call the operations tagged `payouts`, `pay-runs` and
     `accounts`, and `getCredential`. An `auditor` may call every operation that changes nothing. An `operator` may call all.
+    The exception is `getBackup`, which only a `backup` credential may call. That role is otherwise an `auditor`.
 
     Unknown body fields and unknown query parameters are refused. Times are RFC 3339 in UTC. Later versions may add
     fields to replies.
@@ -893,6 +894,104 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Site'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/unexplained-receipts:
+    get:
+      operationId: listUnexplainedReceipts
+      tags: [operations]
+      summary: List the bank's receipts that no batch of this cluster explains
+      description: By shard, and in the order found. Their keys are never sent.
+      parameters:
+        - $ref: '#/components/parameters/ShardFilter'
+        - {name: include_accepted, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/UnexplainedReceiptPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/receipts:
+    get:
+      operationId: getReceiptStatus
+      tags: [operations]
+      summary: Count a shard's unexplained receipts
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+      responses:
+        '200':
+          description: The present status.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReceiptStatus'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/receipts/accept:
+    post:
+      operationId: acceptReceipts
+      tags: [operations]
+      summary: End the alarm for the unexplained receipts up to a sequence
+      description: Their keys stay unsendable.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason, through_sequence]
+              properties:
+                reason: {type: string}
+                through_sequence: {$ref: '#/components/schemas/Count'}
+      responses:
+        '200':
+          description: Committed.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReceiptStatus'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/receipts/declare-other-systems:
+    post:
+      operationId: declareOtherSystems
+      tags: [operations]
+      summary: Replace the key prefixes of the other systems that use the bank account
+      description: Their later receipts raise no alarm and start no restore. Send it to every shard.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason, key_prefixes]
+              properties:
+                reason: {type: string}
+                key_prefixes: {type: array, maxItems: 20, items: {type: string}}
+      responses:
+        '200':
+          description: Committed.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReceiptStatus'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/backup:
+    get:
+      operationId: getBackup
+      tags: [operations]
+      summary: Stream a snapshot of a shard from one of its followers
+      description: >-
+        It holds unmasked account numbers, and needs the `backup` role. `max_staleness_ms` is 60000 by default.
+        `payoutdb backup create` stores the stream, and checks that it is complete.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/MaxStaleness'
+      responses:
+        '200':
+          description: The rows of the shard's state.
+          content: {application/octet-stream: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/operator-actions:
     get:
       operationId: listOperatorActions
@@ -1602,11 +1701,16 @@ components:
         new_primary: {type: string}
         cause:
           type: string
-          enum: [new_cluster, restart, switchover, automatic_failover, operator_failover, forced_failover]
+          enum: [new_cluster, restart, switchover, automatic_failover, operator_failover, forced_failover, restore]
         requested_by: {$ref: '#/components/schemas/OptionalAttribution'}
         replay_position: {$ref: '#/components/schemas/Position', description: The gap starts after this position.}
         end_position: {$ref: '#/components/schemas/Position'}
-        complete: {type: boolean, description: False after a forced failover.}
+        complete:
+          description: >-
+            False after a forced failover or a restore, and if the seal needed an empty witness. After a restart of two
+            witnesses, it is false until the bank's receipt log has agreed.
+          type: boolean
+        assumption: {type: [string, 'null'], description: 'What the promotion assumed, or which restore it follows.'}
         unknown_range:
           description: The old primary may have committed any number of records after this position. Null if complete.
           type: [object, 'null']
@@ -1761,7 +1865,8 @@ components:
           type: string
           enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
                  settle_conflict, cancel, cancel_pay_run, write_off,
-                 confirm_configuration]
+                 confirm_configuration, accept_receipts, declare_other_systems]
+        key_prefixes: {type: array, items: {type: string}}
         field: {type: string}
         value: {type: string}
         actor: {type: string}
@@ -1774,6 +1879,39 @@ components:
         bank_confirmation: {type: string}
         receipts_reversed: {type: boolean}
         pay_run_id: {type: string}
+    UnexplainedReceipt:
+      type: object
+      required: [shard, sequence, kind, idempotency_key, receipt_id, result, account_id, amount_minor, currency,
+                 invalid_reason, source, found_at, accepted]
+      properties:
+        shard: {type: integer}
+        sequence: {$ref: '#/components/schemas/Count', description: Counts the shard's findings from 1.}
+        kind: {type: string, enum: [unknown_key, never_sent, invalid]}
+        idempotency_key: {type: [string, 'null'], description: Null if it is unreadable.}
+        receipt_id: {type: [string, 'null']}
+        result: {type: [string, 'null'], enum: [paid, declined, returned, null]}
+        account_id: {type: [string, 'null']}
+        amount_minor: {type: [integer, 'null']}
+        currency: {type: [string, 'null']}
+        invalid_reason: {type: [string, 'null']}
+        source: {type: string, description: '`provider`, or the gateway whose store has the receipt.'}
+        found_at: {$ref: '#/components/schemas/Time'}
+        accepted: {type: boolean}
+    UnexplainedReceiptPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/UnexplainedReceipt'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
+    ReceiptStatus:
+      type: object
+      required: [shard, unexplained_count, last_sequence, other_system_key_prefixes]
+      properties:
+        shard: {type: integer}
+        unexplained_count: {$ref: '#/components/schemas/Count', description: Those that no operator has accepted.}
+        last_sequence: {$ref: '#/components/schemas/Count'}
+        other_system_key_prefixes: {type: array, items: {type: string}}
     OperatorActionPage:
       type: object
       required: [data, next_cursor]
@@ -1800,7 +1938,7 @@ components:
       required: [name, role]
       properties:
         name: {type: string}
-        role: {type: string, enum: [client, auditor, operator]}
+        role: {type: string, enum: [client, auditor, operator, backup]}
 
     Problem:
       description: RFC 9457 problem details. Branch on `code`.

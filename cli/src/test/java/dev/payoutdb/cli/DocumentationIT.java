@@ -52,6 +52,13 @@ class DocumentationIT {
                         "Balanced: 8 payouts");
     }
 
+    @Test
+    void runsRestoreDrill() throws Exception {
+        assertThat(runPages("docs/backups.md"))
+                .contains(
+                        "Verified backup", "restore (INCOMPLETE)", "8 rows: 0 new, 8 replayed", "Balanced: 16 payouts");
+    }
+
     private String runPages(String... pages) throws Exception {
         StringBuilder blocks = new StringBuilder();
         for (String page : pages) {
