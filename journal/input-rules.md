@@ -23,6 +23,9 @@ A stricter rule must not strand what an earlier release accepted: a client that 
 
 The price is that a bad request gets 503 instead of 400 while its shard is down. That is the truth: the payout may be stored.
 
+The first version never sent such a write, because only a finished claim started an account's writes. It timed out after 10 s. A check
+that asked only whether the payout was created passed, and one that looked at the error code found it.
+
 ## Refuse, and never normalize
 
 Normalizing an ID to NFC, or trimming a key, would change the keys of runs that are already paid. So each look-alike form is

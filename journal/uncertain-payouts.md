@@ -28,3 +28,20 @@ paid twice.
 The bound is counted from when the primary first sees the batch *closed*, not from its commit. A gateway can be paused
 between its deadline check and its first byte for any length of time, so an open batch has no bound. The cost: if a
 gateway's machine never returns and no successor takes its name, its last batches need an operator even with the bound.
+
+## When an empty lookup is no proof
+
+With `provider_request_bound_ms`, one empty lookup returned a payout to the outbox. A bank that kept only 35 characters of a key
+was then paid 7 times in 75 s, and after a change of the provider's URL both banks paid.
+
+| Option | Result |
+|---|---|
+| Refuse a lookup that returns other keys | Needed, but not enough. A bank that truncates on storing and not on lookup returns nothing. |
+| Look up a known paid key beside the uncertain ones | Rejected. It does not cover a key that is longer than the known one, or a new cluster. |
+| **Also require the bank's log, read past the bound, to have no unexplained receipt** | Chosen. The log does not depend on how the bank matches keys, and it is read anyway. |
+
+The resend now comes up to two log intervals later, and happens only once for each payout. Accepting an unexplained receipt
+does not bring back the resend of a payout that is older than the receipt.
+
+The simulation used to require that nothing stays uncertain with a bound. It now excuses a payout whose one resend was lost too,
+and a run with a foreign receipt, and it has a new check against a second resend.
