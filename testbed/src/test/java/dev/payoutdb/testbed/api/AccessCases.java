@@ -32,8 +32,11 @@ abstract class AccessCases {
             assertThat(getStatus(api.client, operation))
                     .as(operation.id())
                     .isEqualTo(operation.isForClients() ? 400 : 403);
-            assertThat(getStatus(api.auditor, operation)).as(operation.id()).isEqualTo(operation.isWrite() ? 403 : 400);
-            assertThat(getStatus(api.operator, operation)).as(operation.id()).isEqualTo(400);
+            boolean isBackup = operation.id().equals("getBackup");
+            assertThat(getStatus(api.auditor, operation))
+                    .as(operation.id())
+                    .isEqualTo(operation.isWrite() || isBackup ? 403 : 400);
+            assertThat(getStatus(api.operator, operation)).as(operation.id()).isEqualTo(isBackup ? 403 : 400);
         }
     }
 

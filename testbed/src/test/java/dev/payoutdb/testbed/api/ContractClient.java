@@ -88,10 +88,14 @@ record ContractClient(HttpClient http, Contract contract, String url, String tok
         }
         try {
             HttpResponse<String> response = http.send(request.build(), BodyHandlers.ofString());
-            assertThat(response.body()).doesNotContain(ApiFixture.ACCOUNT_NUMBER);
+            boolean isBackup =
+                    response.statusCode() == 200 && response.uri().getPath().endsWith("/backup");
+            if (!isBackup) {
+                assertThat(response.body()).doesNotContain(ApiFixture.ACCOUNT_NUMBER);
+            }
             boolean isExport =
                     response.statusCode() == 200 && response.uri().getPath().endsWith("export");
-            JsonNode json = isExport ? TextNode.valueOf(response.body()) : JSON.readTree(response.body());
+            JsonNode json = isExport || isBackup ? TextNode.valueOf(response.body()) : JSON.readTree(response.body());
             contract.verifyReply(response, json);
             return new Reply(response.statusCode(), response.headers(), json);
         } catch (IOException e) {

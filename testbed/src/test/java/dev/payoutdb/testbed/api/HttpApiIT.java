@@ -74,6 +74,14 @@ class HttpApiIT {
     }
 
     @Nested
+    @Order(3)
+    class Receipts extends ReceiptCases {
+        Receipts() {
+            super(api);
+        }
+    }
+
+    @Nested
     @Order(4)
     class Operators extends OperatorCases {
         Operators() {

@@ -23,7 +23,7 @@ final class SealQuorum {
         List<WitnessStatus> current = statuses.stream()
                 .filter(status -> isCurrent(status, forcedEpoch))
                 .toList();
-        return current.stream().filter(WitnessStatus::getReadmitted).count() >= 2
+        return hasTwoReadmitted(current)
                 || (statuses.size() == WITNESS_COUNT
                         && current.stream()
                                         .filter(status -> !status.getEmptySinceReadmission())
@@ -39,12 +39,16 @@ final class SealQuorum {
         if (current.stream().allMatch(status -> status.getLog().getEndPosition() == 0)) {
             return SealAssumption.NEW_HISTORY;
         }
-        if (current.stream().filter(WitnessStatus::getReadmitted).count() >= 2) {
+        if (hasTwoReadmitted(current)) {
             return SealAssumption.NO_ASSUMPTION;
         }
         return current.size() < WITNESS_COUNT || current.stream().anyMatch(WitnessStatus::getEmptySinceReadmission)
                 ? SealAssumption.EMPTY_WITNESS
                 : SealAssumption.RESTARTED_WITNESSES;
+    }
+
+    private static boolean hasTwoReadmitted(List<WitnessStatus> statuses) {
+        return statuses.stream().filter(WitnessStatus::getReadmitted).count() >= 2;
     }
 
     /** Returns whether the witness's log belongs to the history that the last forced failover chose. */

@@ -179,7 +179,7 @@ final class ReceiptLogFollower {
                     subject,
                     "The bank has receipts that no payout explains (%d). Their keys are never sent."
                             .formatted(unexplainedCount),
-                    "Review them with 'payoutdb receipts list'. See 'Unexplained receipts' in the runbook.");
+                    "Review them with 'payoutdb receipts list'. See docs/go-live.md.");
         }
         if (state.getLedgers().getOpen().stream()
                 .anyMatch(ledger -> ledger.getStart().hasRestore())) {

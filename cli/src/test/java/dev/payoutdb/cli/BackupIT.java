@@ -1,0 +1,152 @@
+package dev.payoutdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.luben.zstd.ZstdInputStream;
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.client.ApiJson;
+import dev.payoutdb.client.model.GapLedger;
+import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.PayoutState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
+class BackupIT extends AbstractCommandTest {
+    private static final int PAYROLL_SIZE = 200;
+    private static final PayoutRequest FOREIGN_PAYOUT = new PayoutRequest("foreign", "w1", 100, "USD", DESTINATION);
+
+    private final AtomicInteger payrollCount = new AtomicInteger();
+
+    @Test
+    void paysEveryoneOnceAcrossARestore() throws Exception {
+        startCluster(createOptions().setShardCount(2), "east", "west");
+        cluster.createProviderApi()
+                .post(
+                        "/v1/submissions",
+                        new ObjectMapper().readTree(ApiJson.encode(Map.of("payouts", List.of(FOREIGN_PAYOUT)))))
+                .requireSuccess();
+        Path backup = directory.resolve("backup");
+
+        backUpUnderLoadAndDestroyAllSites(backup);
+        checkDamagedBackupIsRefused(backup);
+        restoreAndSignOff(backup);
+        IntStream.range(0, payrollCount.get()).parallel().forEach(this::submitPayroll);
+
+        assertThat(client.openSession().submitPayout(FOREIGN_PAYOUT).state()).isEqualTo(PayoutState.PAID);
+        runCommand(0, "audit");
+        JsonNode statistics = cluster.createProviderApi().get("/v1/stats").requireSuccess();
+        assertThat(statistics.get("receipt_count").asInt()).isEqualTo(payrollCount.get() * PAYROLL_SIZE + 1);
+        assertThat(statistics.get("duplicate_count").asInt()).isZero();
+    }
+
+    private void submitPayroll(int payrollIndex) {
+        List<PayoutRequest> requests = IntStream.range(0, PAYROLL_SIZE)
+                .mapToObj(index -> new PayoutRequest(
+                        "run" + payrollIndex + "-w" + index, "w" + index, 1_000 + index, "USD", DESTINATION))
+                .toList();
+        assertThat(client.openSession().submitPayouts(requests)).allMatch(result -> result.error() == null);
+    }
+
+    private void backUpUnderLoadAndDestroyAllSites(Path backup) {
+        AtomicBoolean stopped = new AtomicBoolean();
+        CompletableFuture<Void> load = CompletableFuture.runAsync(
+                () -> {
+                    while (!stopped.get()) {
+                        submitPayroll(payrollCount.getAndIncrement());
+                    }
+                },
+                Thread::startVirtualThread);
+        try {
+            acceptForeignReceipt();
+            awaitFurtherPayrolls();
+            runCommand(0, "backup", "create", backup.toString());
+            runCommand(ExitCodes.REFUSED, "backup", "create", backup.toString());
+            runCommand(ExitCodes.REFUSED, "restore", backup.toString());
+            awaitFurtherPayrolls();
+            // These payrolls are acknowledged, and never reach the bank.
+            runCommand(0, "outbox", "pause", "--all", "--reason", "keep unsent");
+            awaitFurtherPayrolls();
+        } finally {
+            stopped.set(true);
+        }
+        load.join();
+        cluster.destroy("east", "west", "central");
+    }
+
+    private void awaitFurtherPayrolls() {
+        int expectedCount = payrollCount.get() + 10;
+        await().atMost(TIMEOUT).until(() -> payrollCount.get() >= expectedCount);
+    }
+
+    private void acceptForeignReceipt() {
+        await().atMost(TIMEOUT)
+                .until(() -> runCommand("status", "--json").output().contains("unexplained_receipts"));
+        assertThat(runCommand(0, "receipts", "list").output())
+                .contains("unknown_key", "foreign", "1.00 USD", "accept: 1");
+        runCommand(0, "receipts", "accept", "--reason", "manual payment", "--yes");
+        assertThat(runCommand(0, "receipts", "list", "--json").output()).isEmpty();
+    }
+
+    private void checkDamagedBackupIsRefused(Path backup) throws IOException {
+        Path file = backup.resolve("shard-1.zst");
+        byte[] intact = Files.readAllBytes(file);
+        byte[] flipped = intact.clone();
+        flipped[intact.length / 2] ^= 1;
+        for (byte[] damaged : List.of(
+                flipped, Arrays.copyOf(intact, intact.length / 2), Files.readAllBytes(backup.resolve("shard-0.zst")))) {
+            Files.write(file, damaged);
+            CommandRun.run("backup", "verify", backup.toString()).expectExit(ExitCodes.INVALID_INPUT);
+            assertThat(runCommand(ExitCodes.INVALID_INPUT, "restore", backup.toString())
+                            .errorOutput())
+                    .contains("shard-1.zst");
+        }
+        Files.write(file, intact);
+        try (InputStream rows = new ZstdInputStream(Files.newInputStream(file))) {
+            assertThat(new String(rows.readAllBytes(), StandardCharsets.ISO_8859_1))
+                    .contains(DESTINATION.accountNumber())
+                    .doesNotContain(cluster.getClusterFile().providerToken());
+        }
+    }
+
+    private void restoreAndSignOff(Path backup) {
+        runCommand(0, "restore", backup.toString());
+        cluster.start("east", "west", "central");
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> client.createOperatorClient().listLedgers(null).stream()
+                                .filter(ledger -> ledger.cause().equals("restore"))
+                                .map(GapLedger::shard)
+                                .distinct()
+                                .count()
+                        == 2);
+        List<String> ledgerIds = client.createOperatorClient().listLedgers(null).stream()
+                .filter(ledger -> ledger.forced() != null)
+                .map(GapLedger::id)
+                .toList();
+        for (String id : ledgerIds) {
+            runCommand(ExitCodes.REFUSED, "ledger", "sign-off", id, "--reason", "too early");
+            runCommand(0, "ledger", "confirm-fence", id, "--reason", "all gateways are destroyed", "--yes");
+        }
+        for (String id : ledgerIds) {
+            await().atMost(TIMEOUT)
+                    .until(() -> runCommand("ledger", "sign-off", id, "--reason", "reviewed")
+                                    .exitCode()
+                            == 0);
+        }
+    }
+}
