@@ -14,6 +14,7 @@ import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SimulatedBank;
+import dev.payoutdb.simulation.faults.DifferingFiles;
 import dev.payoutdb.simulation.faults.RandomFaults;
 import dev.payoutdb.simulation.faults.WitnessContents;
 import dev.payoutdb.simulation.history.LedgerModel;
@@ -100,6 +101,7 @@ public final class Simulation {
         contents = WitnessContents.drawContents(random, config);
         cluster = new SimulatedCluster(world, config);
         contents.applyTo(cluster, config);
+        DifferingFiles.scheduleEdits(cluster, world.random().split());
         clients = new Clients(cluster);
         operator = new Operator(cluster);
         workload = new RandomWorkload(clients);
