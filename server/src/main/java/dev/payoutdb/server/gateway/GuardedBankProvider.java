@@ -52,6 +52,13 @@ final class GuardedBankProvider implements BankProvider {
     }
 
     @Override
+    public String getUnreadyReason() {
+        StringBuilder reason = new StringBuilder();
+        runGuarded(() -> reason.append(adapter.getUnreadyReason()), reason::append);
+        return reason.toString();
+    }
+
+    @Override
     public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
         submit(bodies, deadlineNanos, WriteGate.OPEN, onResult);
     }

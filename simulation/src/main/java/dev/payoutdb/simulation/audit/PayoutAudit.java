@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.history.KnownChunk;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.history.LogModel;
@@ -128,12 +129,7 @@ final class PayoutAudit {
         if (payout.getGapStatus() == GapStatus.UNRESOLVED) {
             verifyBodyIsLost(payout, logged, receipt);
         } else {
-            verify(
-                    RequestHash.compute(payout.getBody())
-                            .equals(payout.getEvidence().getRequestHash()),
-                    "payout-without-body",
-                    "%s",
-                    payout);
+            verify(SimulatedBank.hasOriginalOrEchoedBody(payout), "payout-without-body", "%s", payout);
         }
         if (receipt == null) {
             verifyUnsentPayout(payout, logged);
@@ -146,7 +142,11 @@ final class PayoutAudit {
                     payout);
         } else if (receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
             verify(
-                    payout.getState() == (receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID)
+                    payout.getState()
+                                    == (receipt.getDeclined()
+                                                    || cluster.getBank().isReturned(key)
+                                            ? PayoutState.DECLINED
+                                            : PayoutState.PAID)
                             && payout.getReceiptId().equals(receipt.getReceiptId()),
                     "receipt-not-recorded",
                     "The bank has receipt=%s for %s",
@@ -169,6 +169,8 @@ final class PayoutAudit {
             case UNCERTAIN ->
                 verify(
                         isUncertaintyExplained(logged)
+                                || cluster.getBank()
+                                        .isRefusalFinal(logged.getEvidence().getIdempotencyKey())
                                 || isCancellationLost(logged)
                                 || withheldAccountIds.contains(
                                         logged.getEvidence().getAccountId()),

@@ -21,6 +21,8 @@ final class BankConnection implements BankProvider {
     private static final long MAX_ONE_WAY_MS = 30;
     private static final long MAX_QUEUE_NANOS = 2_000_000;
     private static final int MAX_LOOKUP_KEYS = 1_000;
+    /** Below the default {@code refusal_lookup_delay_ms}, as docs/guarantees.md requires of a bank that refuses falsely. */
+    private static final long MAX_REFUSED_VISIBILITY_DELAY_MS = 900;
 
     private final World world;
     private final SimulatedBank bank;
@@ -88,7 +90,12 @@ final class BankConnection implements BankProvider {
         SeededRandom random = world.random();
         if (random.drawChance(faults.throttleProbability())) {
             world.trace().countPath("bank.throttled");
+            bank.refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
+        } else if (bank.hasUnacceptablePayout(payouts) || drawIfEnabled(faults.rejectionProbability())) {
+            world.trace().countPath("bank.rejected");
+            bank.refuseRequest(payouts, true);
+            replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Rejected("HTTP 422", true));
         } else if (random.drawChance(faults.lostRequestProbability())) {
             world.trace().countPath("bank.lost-request");
             bank.loseRequest(payouts);
@@ -111,8 +118,22 @@ final class BankConnection implements BankProvider {
         } else if (world.random().drawChance(faults.errorAfterAcceptanceProbability())) {
             world.trace().countPath("bank.error-after-acceptance");
             replyAfter(drawOneWayMs(), onResult, new SubmitResult.Unknown("HTTP 500"));
+        } else if (drawIfEnabled(faults.refusalAfterAcceptanceProbability())
+                && bank.showsAllReceiptsWithin(MAX_REFUSED_VISIBILITY_DELAY_MS)) {
+            world.trace().countPath("bank.refusal-after-acceptance");
+            bank.recordFalseRefusal();
+            replyAfter(
+                    drawOneWayMs(),
+                    onResult,
+                    world.random().nextBoolean()
+                            ? new SubmitResult.Throttled(0)
+                            : new SubmitResult.Rejected("HTTP 422", true));
         } else {
-            replyAfter(drawOneWayMs(), onResult, new SubmitResult.Answered(receipts));
+            replyAfter(
+                    drawOneWayMs(),
+                    onResult,
+                    new SubmitResult.Answered(
+                            receipts.stream().map(bank::createEcho).toList()));
         }
     }
 
@@ -134,5 +155,9 @@ final class BankConnection implements BankProvider {
 
     private long drawOneWayMs() {
         return world.random().nextLong(5, MAX_ONE_WAY_MS);
+    }
+
+    private boolean drawIfEnabled(double probability) {
+        return probability > 0 && world.random().drawChance(probability);
     }
 }

@@ -2,9 +2,15 @@ package dev.payoutdb.simulation.external;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Trace;
@@ -18,11 +24,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The provider's receipt log. It knows no epochs and never deduplicates: a second arrival of a key is a violation. */
 public final class SimulatedBank {
+    private static final String REWRITTEN_NAME_SUFFIX = " (VERIFIED)";
+    private static final int SOLE_REJECTIONS_BEFORE_OPERATOR = 5;
+
     private final World world;
     private final BankProvider.Limits limits;
     private final int pageSize;
@@ -42,7 +52,13 @@ public final class SimulatedBank {
 
     private final Set<String> disconnectedGateways = new HashSet<>();
     private final List<BiConsumer<String, PayoutRequest>> sendObservers = new ArrayList<>();
+    private final Set<String> unacceptableKeys = new HashSet<>();
+    private final Set<String> refusedKeys = new HashSet<>();
+    private final Multiset<String> soleRejections = HashMultiset.create();
+    private final Map<String, Arrival> returnsByKey = new HashMap<>();
     private BankFaults faults = BankFaults.NONE;
+    private boolean hasRefusedFalsely;
+    private boolean rewritesNames;
     private int inFlightRequestCount;
 
     private record Arrival(Receipt receipt, long visibleAtMs) {}
@@ -73,6 +89,89 @@ public final class SimulatedBank {
 
     public boolean isForeign(String idempotencyKey) {
         return foreignKeys.contains(idempotencyKey);
+    }
+
+    /** Makes the bank reject every request that has {@code idempotencyKey}. */
+    public void rejectPayout(String idempotencyKey) {
+        unacceptableKeys.add(idempotencyKey);
+    }
+
+    /** Makes every receipt echo another holder name than the bank received. */
+    public void enableNameRewriting() {
+        rewritesNames = true;
+    }
+
+    /** Returns whether {@code payout} has the body that its client sent, or was reconstructed from the bank's echo of it. */
+    public static boolean hasOriginalOrEchoedBody(StoredPayout payout) {
+        ByteString body = payout.getBody();
+        if (payout.getGapStatus() == GapStatus.RECONSTRUCTED) {
+            body = changeName(body, name -> name.replace(REWRITTEN_NAME_SUFFIX, ""))
+                    .toByteString();
+        }
+        return RequestHash.compute(body).equals(payout.getEvidence().getRequestHash());
+    }
+
+    private static PayoutRequest changeName(ByteString body, UnaryOperator<String> change) {
+        PayoutRequest.Builder payout = Protos.parse(PayoutRequest.parser(), body).toBuilder();
+        payout.getDestinationBuilder()
+                .setHolderName(change.apply(payout.getDestination().getHolderName()));
+        return payout.build();
+    }
+
+    Receipt createEcho(Receipt receipt) {
+        if (!rewritesNames) {
+            return receipt;
+        }
+        PayoutRequest echo = changeName(receipt.getBody(), name -> name + REWRITTEN_NAME_SUFFIX);
+        return receipt.toBuilder()
+                .mergeFrom(BankProvider.createReceipt(echo, receipt.getReceiptId(), receipt.getDeclined()))
+                .build();
+    }
+
+    /** Logs the return of the payment of {@code idempotencyKey}, if it is paid and has not been returned. */
+    public void returnPayout(String idempotencyKey, String code) {
+        Receipt paid = findReceipt(idempotencyKey);
+        if (paid != null && !paid.getDeclined() && !returnsByKey.containsKey(idempotencyKey)) {
+            world.trace().recordEvent("bank.return", idempotencyKey);
+            Receipt returned = BankProvider.createReturn(
+                    Protos.parse(PayoutRequest.parser(), paid.getBody()),
+                    "r" + arrivals.size(),
+                    paid.getReceiptId(),
+                    code);
+            arrivals.add(new Arrival(
+                    returned,
+                    Math.max(world.scheduler().getNowMs(), arrivals.getLast().visibleAtMs())));
+            returnsByKey.put(idempotencyKey, arrivals.getLast());
+        }
+    }
+
+    public boolean isReturned(String idempotencyKey) {
+        return returnsByKey.containsKey(idempotencyKey);
+    }
+
+    /** Returns whether a gateway may leave a refused payout to an operator: refusals have proved false, or the bank keeps rejecting it. */
+    public boolean isRefusalFinal(String idempotencyKey) {
+        return (hasRefusedFalsely && refusedKeys.contains(idempotencyKey))
+                || soleRejections.count(idempotencyKey) >= SOLE_REJECTIONS_BEFORE_OPERATOR;
+    }
+
+    void refuseRequest(List<PayoutRequest> payouts, boolean isRejection) {
+        payouts.forEach(payout -> refusedKeys.add(payout.getIdempotencyKey()));
+        if (isRejection && payouts.size() == 1) {
+            soleRejections.add(payouts.getFirst().getIdempotencyKey());
+        }
+    }
+
+    void recordFalseRefusal() {
+        hasRefusedFalsely = true;
+    }
+
+    boolean hasUnacceptablePayout(List<PayoutRequest> payouts) {
+        return payouts.stream().anyMatch(payout -> unacceptableKeys.contains(payout.getIdempotencyKey()));
+    }
+
+    boolean showsAllReceiptsWithin(long delayMs) {
+        return arrivals.getLast().visibleAtMs() <= world.scheduler().getNowMs() + delayMs;
     }
 
     public void setFaults(BankFaults faults) {
@@ -133,7 +232,10 @@ public final class SimulatedBank {
     }
 
     public List<Receipt> getReceipts() {
-        return arrivals.stream().map(Arrival::receipt).toList();
+        return arrivals.stream()
+                .map(Arrival::receipt)
+                .filter(receipt -> receipt.getReturnedReceiptId().isEmpty())
+                .toList();
     }
 
     /** Returns whether a request that held {@code idempotencyKey} was lost on its way. */
@@ -195,8 +297,9 @@ public final class SimulatedBank {
     BankProvider.ReadResult lookUpReceipts(List<String> idempotencyKeys) {
         List<Receipt> receipts = idempotencyKeys.stream()
                 .distinct()
-                .map(arrivalsByKey::get)
-                .filter(arrival -> arrival != null && isVisible(arrival))
+                .flatMap(key -> Stream.concat(
+                        Stream.ofNullable(arrivalsByKey.get(key)), Stream.ofNullable(returnsByKey.get(key))))
+                .filter(this::isVisible)
                 .map(this::readReceipt)
                 .toList();
         return new BankProvider.ReadResult.Page(receipts, "");
@@ -220,7 +323,7 @@ public final class SimulatedBank {
                         receipt.getReceiptId(),
                         !getReplacedKey(receipt).isEmpty(),
                         "result must be paid or declined")
-                : receipt;
+                : createEcho(receipt);
     }
 
     private static String getReplacedKey(Receipt receipt) {
@@ -235,7 +338,11 @@ public final class SimulatedBank {
         long visibleAtMs = Math.max(
                 world.scheduler().getNowMs() + faults.visibilityDelayMs(),
                 arrivals.isEmpty() ? 0 : arrivals.getLast().visibleAtMs());
-        Arrival arrival = new Arrival(BankProvider.createReceipt(payout, "r" + arrivals.size(), declined), visibleAtMs);
+        Arrival arrival = new Arrival(
+                BankProvider.createReceipt(payout, "r" + arrivals.size(), declined).toBuilder()
+                        .setCode(declined ? "R03" : "")
+                        .build(),
+                visibleAtMs);
         arrivals.add(arrival);
         directlyReplacedKeys.add(payout.getReplaces());
         getReplacedChain(key).forEach(replaced -> accountIdByReplacedKey.put(replaced, payout.getAccountId()));

@@ -333,7 +333,9 @@ public final class RandomFaults {
                 drawProbability(0.3),
                 drawProbability(0.3),
                 random.drawLogUniform(100, isBounded ? MAX_BOUNDED_HOLD_MS : MAX_UNBOUNDED_HOLD_MS),
-                random.nextBoolean() ? 0 : random.nextLong(MAX_VISIBILITY_DELAY_MS));
+                random.nextBoolean() ? 0 : random.nextLong(MAX_VISIBILITY_DELAY_MS),
+                drawProbability(0.2),
+                drawProbability(0.1));
         clock.switchOn("bank", bankFaults, on -> cluster.getBank().setFaults(on ? bankFaults : BankFaults.NONE));
     }
 

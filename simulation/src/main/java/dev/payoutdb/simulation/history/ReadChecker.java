@@ -4,7 +4,6 @@ import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
@@ -14,6 +13,7 @@ import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.ReadOptions;
+import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.runtime.Scheduler;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -67,8 +67,7 @@ public final class ReadChecker {
         verify(
                 shown.getGapStatus() == GapStatus.UNRESOLVED
                         ? shown.getBody().isEmpty()
-                        : RequestHash.compute(shown.getBody())
-                                .equals(shown.getEvidence().getRequestHash()),
+                        : SimulatedBank.hasOriginalOrEchoedBody(shown),
                 "payout-shown-without-body",
                 "Shown %s",
                 shown);
