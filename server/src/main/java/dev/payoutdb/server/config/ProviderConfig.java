@@ -92,6 +92,10 @@ public record ProviderConfig(
                         .map(ProviderConfig::listSameBankIds)
                         .filter(ids -> ids.size() > 1)
                         .toList(),
-                listWithRetired().stream().skip(1).map(ProviderConfig::formatId).toList());
+                listWithRetired().stream().skip(1).map(ProviderConfig::formatId).toList(),
+                listWithRetired().stream()
+                        .flatMap(provider -> Stream.ofNullable(provider.notProcessedStatuses()))
+                        .flatMap(List::stream)
+                        .toList());
     }
 }

@@ -162,6 +162,8 @@ final class ShardPuller {
                 .setMaxPayouts(maxPayouts)
                 .addAllRecorders(recorders.getSelected())
                 .setProvider(providerId)
+                .addAllNotProcessedStatuses(
+                        environment.getTopology().getProvider().notProcessedStatuses())
                 .setSendDeadlineMs(deadlineMs);
         sendEnvelope(
                 primary,

@@ -26,6 +26,7 @@ public final class AgreedFields {
     public static final String PROVIDER = "provider";
 
     private static final String SAME_BANKS = "provider.same_bank_urls";
+    private static final String NOT_PROCESSED_STATUSES = "provider.not_processed_statuses";
     private static final String SIGN_OFF = "sign_off";
     private static final String SETTING_PREFIX = "settings.";
     /** Followed by a node's name. The value is its site. */
@@ -57,6 +58,11 @@ public final class AgreedFields {
                         .map(group -> String.join(" ", new TreeSet<>(group)))
                         .sorted()
                         .collect(Collectors.joining(GROUP_SEPARATOR)));
+        fields.put(
+                NOT_PROCESSED_STATUSES,
+                topology.getProvider().notProcessedStatuses().stream()
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(" ")));
         fields.put(SIGN_OFF, topology.isManualSignOff() ? "manual" : "auto");
         SETTINGS.forEach(setting -> fields.put(formatField(setting), Long.toString(topology.getSetting(setting))));
         topology.getNodes(shard).forEach(node -> fields.put(NODE_PREFIX + node.name(), node.site()));
@@ -105,7 +111,11 @@ public final class AgreedFields {
                 List.copyOf(processes.values()),
                 !"auto".equals(fields.get(SIGN_OFF)),
                 settings,
-                new ProviderSpec(fields.getOrDefault(PROVIDER, ""), getSameBankGroups(fields), List.of()));
+                new ProviderSpec(
+                        fields.getOrDefault(PROVIDER, ""),
+                        getSameBankGroups(fields),
+                        List.of(),
+                        getNotProcessedStatuses(fields)));
     }
 
     /** Returns the site of each node, by name. */
@@ -130,6 +140,13 @@ public final class AgreedFields {
         return Hashing.farmHashFingerprint64()
                 .hashUnencodedChars(new TreeMap<>(nodeSites).toString())
                 .asLong();
+    }
+
+    public static List<Integer> getNotProcessedStatuses(Map<String, String> fields) {
+        return WORD_SPLITTER
+                .splitToStream(fields.getOrDefault(NOT_PROCESSED_STATUSES, ""))
+                .map(Integer::valueOf)
+                .toList();
     }
 
     public static boolean isWitnessGroup(String field) {

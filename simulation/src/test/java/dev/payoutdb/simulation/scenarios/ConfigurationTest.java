@@ -201,6 +201,23 @@ class ConfigurationTest extends ForcedScenario {
                 .allMatch(packet -> packet.envelope().getCoordinatorReply().getLostSitesCount() == 0);
     }
 
+    @SeededTest
+    void givesNoBatchToAGatewayThatWouldResendAfterOtherStatuses(long seed) {
+        start(seed);
+        getMachine("gateway-central")
+                .setTopology(withProvider(new ProviderSpec("bank", List.of(), List.of(), List.of(409))));
+        cluster.runFor(2_000);
+        String key = writePayout();
+        awaitReceipts(List.of(key));
+        assertThat(getModel()
+                        .findPayout(key)
+                        .getLastBatch()
+                        .content()
+                        .getBatch()
+                        .getGateway())
+                .isEqualTo("gateway-west");
+    }
+
     private void verifyGapSurvivesEast() {
         network.dropPackets(packet ->
                 packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);

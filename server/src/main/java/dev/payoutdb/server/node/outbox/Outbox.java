@@ -50,6 +50,8 @@ public final class Outbox implements StateListener {
         /** That of the newest pull, and of every held one. */
         String provider = "";
 
+        List<Integer> notProcessedStatuses = List.of();
+
         Puller(String gateway, long incarnation) {
             this.gateway = gateway;
             this.incarnation = incarnation;
@@ -114,6 +116,7 @@ public final class Outbox implements StateListener {
             puller.held.clear();
             puller.provider = request.getPull().getProvider();
         }
+        puller.notProcessedStatuses = request.getPull().getNotProcessedStatusesList();
         puller.highestSequence = pull.getSequence();
         puller.lastPullAtMs = context.getMonotonicMs();
         puller.held.add(new HeldPull(request, puller.lastPullAtMs));
@@ -174,6 +177,10 @@ public final class Outbox implements StateListener {
         int preferredRank = Integer.MAX_VALUE;
         for (Puller puller : pullers.values()) {
             if (puller.provider.equals(providerInForce.get())
+                    && context.getTopology()
+                            .getProvider()
+                            .notProcessedStatuses()
+                            .containsAll(puller.notProcessedStatuses)
                     && context.getMonotonicMs() - puller.lastPullAtMs <= PRECEDENCE_MS) {
                 int rank = getRank(puller.gateway);
                 boolean supersedes = preferred != null && rank == preferredRank && preferred.held.isEmpty();
