@@ -3,10 +3,10 @@ package dev.payoutdb.core.runtime;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Severity;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * What one process has to tell an operator. Routers collect it every 2 s and on request, and it reaches {@code status}, the
@@ -31,7 +31,7 @@ public final class Conditions {
     }
 
     private final ConditionTable raised;
-    private final List<Source> sources = new ArrayList<>();
+    private final List<Source> sources = new CopyOnWriteArrayList<>();
     private volatile Map<String, String> properties = Map.of();
 
     public Conditions() {
@@ -47,7 +47,7 @@ public final class Conditions {
         return new Conditions(raised);
     }
 
-    /** Adds {@code source} until the result is cancelled. Both happen on the event loop, or before it starts. */
+    /** Adds {@code source} until the result is cancelled. Any thread may do either. */
     @CanIgnoreReturnValue
     public Cancellable addSource(Source source) {
         sources.add(source);

@@ -3,6 +3,7 @@ package dev.payoutdb.server.process;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ConfigurationException;
@@ -25,9 +26,10 @@ final class CoordinatorService implements Service {
     private final ProcessContext context;
     private final LoopRuntime runtime;
     private final ZooKeeperStore store;
+    private final RecordFile records;
 
-    CoordinatorService(ProcessContext context, DataDirectory directory) {
-        runtime = LoopRuntime.create(context);
+    CoordinatorService(ProcessContext context, DataDirectory directory, LoopRuntime runtime, Network network) {
+        this.runtime = runtime;
         this.context = context;
         // ZooKeeper would call System.exit, whose shutdown hook then waits for the calling thread.
         ServiceUtils.setSystemExitProcedure(exitCode -> context.fatalErrorHandler()
@@ -44,9 +46,13 @@ final class CoordinatorService implements Service {
                         "Check its log, and its links to the other coordinators.");
             }
         });
-        RecordFile records = new RecordFile(directory.getZooKeeperPath().resolve("cluster-records"));
-        runtime.start(() ->
-                new Coordinator(runtime.getEnvironment(), store, records.readRecords(), records::writeRecords).start());
+        records = new RecordFile(directory.getZooKeeperPath().resolve("cluster-records"));
+        runtime.run(() -> new Coordinator(
+                        runtime.getEnvironment().withNetwork(network),
+                        store,
+                        records.readRecords(),
+                        records::writeRecords)
+                .start());
     }
 
     private static ZooKeeperStore startStore(ProcessContext context, DataDirectory directory) {
@@ -111,6 +117,14 @@ final class CoordinatorService implements Service {
     @Override
     public List<LoopRuntime> getRuntimes() {
         return List.of(runtime);
+    }
+
+    RecordFile getRecordFile() {
+        return records;
+    }
+
+    ZooKeeperStore getStore() {
+        return store;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,7 @@ final class RecordFile {
     ClusterRecords readRecords() {
         try {
             String text = Files.readString(path, StandardCharsets.ISO_8859_1);
-            String content = text.substring(text.lastIndexOf(' ') + 1).strip();
+            String content = extractContent(text);
             if (text.equals(formatFile(content))) {
                 return ClusterRecords.parseFrom(Base64.getDecoder().decode(content));
             }
@@ -39,6 +40,24 @@ final class RecordFile {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read " + path, e);
         }
+    }
+
+    /** Describes the file's damage, if it has any. */
+    Optional<String> findDamage() {
+        try {
+            String text = Files.readString(path, StandardCharsets.ISO_8859_1);
+            return text.equals(formatFile(extractContent(text)))
+                    ? Optional.empty()
+                    : Optional.of("file=%s fails its checksum".formatted(path));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read " + path, e);
+        }
+    }
+
+    private static String extractContent(String text) {
+        return text.substring(text.lastIndexOf(' ') + 1).strip();
     }
 
     void writeRecords(ClusterRecords records) {

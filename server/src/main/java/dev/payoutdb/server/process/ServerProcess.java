@@ -148,7 +148,7 @@ public final class ServerProcess {
             case NODE -> new NodeService(context, requireNonNull(directory));
             case WITNESS -> new WitnessService(context, requireNonNull(directory));
             case GATEWAY -> new GatewayService(context, requireNonNull(directory));
-            case COORDINATOR -> new CoordinatorService(context, requireNonNull(directory));
+            case COORDINATOR -> new CoordinatorHost(context, requireNonNull(directory));
             case ROUTER -> new RouterService(context);
         };
     }

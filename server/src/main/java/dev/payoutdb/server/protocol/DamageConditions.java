@@ -5,6 +5,8 @@ import dev.payoutdb.core.runtime.Conditions;
 
 /** How every kind of process reports damaged and foreign stores. */
 public final class DamageConditions {
+    public static final String STORE_DAMAGED = "store_damaged";
+
     private DamageConditions() {}
 
     public static void reportRepairing(Conditions.Sink sink, String process, String damage) {
@@ -24,7 +26,7 @@ public final class DamageConditions {
     }
 
     private static void reportDamage(Conditions.Sink sink, String process, String damage, String remedy) {
-        sink.add("store_damaged", Severity.WARNING, process, "Its data is damaged: %s.".formatted(damage), remedy);
+        sink.add(STORE_DAMAGED, Severity.WARNING, process, "Its data is damaged: %s.".formatted(damage), remedy);
     }
 
     public static void reportRepaired(Conditions.Sink sink, String process, String damage) {

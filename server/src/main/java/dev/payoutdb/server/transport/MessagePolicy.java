@@ -99,6 +99,7 @@ public final class MessagePolicy {
             case GRANT_REPORT -> new Rule(Lane.CONTROL, Party.WITNESS, Party.SHARD_NODE);
 
             case COORDINATOR_REQUEST -> new Rule(Lane.CONTROL, clusterReaders, List.of(Party.COORDINATOR));
+            case ENSEMBLE_QUERY, ENSEMBLE_REPLY -> new Rule(Lane.CONTROL, Party.COORDINATOR, Party.COORDINATOR);
             case COORDINATOR_REPLY -> new Rule(Lane.CONTROL, List.of(Party.COORDINATOR), clusterReaders);
             case HEALTH_QUERY -> new Rule(Lane.CONTROL, List.of(Party.values()), healthReporters);
             case HEALTH_REPORT -> new Rule(Lane.CONTROL, healthReporters, List.of(Party.ROUTER));

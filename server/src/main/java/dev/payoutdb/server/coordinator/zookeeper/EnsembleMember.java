@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.disk.FileDisk;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -79,14 +80,17 @@ final class EnsembleMember implements AutoCloseable {
     private static void storeServerId(FileDisk disk, EnsembleConfig config) throws IOException {
         String serverId = Long.toString(EnsembleProperties.toServerId(config.memberIndex()));
         Path file = config.dataDirectory().resolve(SERVER_ID_FILE_NAME);
-        String storedId = Files.exists(file) ? Files.readString(file).strip() : "";
+        String storedId = Files.exists(file)
+                ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
+                : "";
         if (storedId.isEmpty()) {
             Files.writeString(file, serverId, StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
             // ZooKeeper would create this directory without making it durable.
             Directories.createPrivateDirectory(config.dataDirectory().resolve(DATABASE_DIRECTORY_NAME));
             disk.syncDirectory();
-        } else {
-            checkState(storedId.equals(serverId), "it belongs to serverId=%s, not serverId=%s", storedId, serverId);
+        } else if (!storedId.equals(serverId)) {
+            throw new IOException(new DamagedDatabaseException(
+                    new IOException("file=%s does not have serverId=%s".formatted(file, serverId))));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.payoutdb.server.coordinator.zookeeper;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
@@ -12,6 +13,7 @@ import dev.payoutdb.server.coordinator.CoordinationStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
 
     private static final String SHARD_PREFIX = "shard-";
+    private static final String ENSEMBLE_ID_NAME = "ensemble-id";
     private static final String SITE_PREFIX = "site-";
     /** Long enough to span an election. Senders repeat what is dropped. */
     private static final long OPERATION_TIMEOUT_MS = 2_000;
@@ -92,6 +95,10 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
         member.getPeer().updateAddresses(members);
     }
 
+    EnsemblePeer getPeer() {
+        return member.getPeer();
+    }
+
     public boolean isLeader() {
         return member.getPeer().leader != null && member.getPeer().isServing();
     }
@@ -99,6 +106,22 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     @Override
     public boolean isContinuous() {
         return contactProof.isProven();
+    }
+
+    /** Returns the ensemble's ID, which the first caller chooses, or nothing without a quorum. It blocks. */
+    public Optional<Long> readOrCreateEnsembleId() throws InterruptedException {
+        ByteString proposal = ByteString.copyFrom(Longs.toByteArray(new SecureRandom().nextLong(1, Long.MAX_VALUE)));
+        return runOperation(current -> {
+            while (true) {
+                LocalSessions.VersionedValue value = current.readValue(ENSEMBLE_ID_NAME);
+                if (!value.content().isEmpty()) {
+                    return Longs.fromByteArray(value.content().toByteArray());
+                }
+                if (current.compareAndSet(ENSEMBLE_ID_NAME, value.version(), proposal)) {
+                    return Longs.fromByteArray(proposal.toByteArray());
+                }
+            }
+        });
     }
 
     @Override
