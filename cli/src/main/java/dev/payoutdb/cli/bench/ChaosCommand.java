@@ -55,10 +55,13 @@ public final class ChaosCommand implements Callable<Integer> {
                     "With manual, each ledger is signed off after 1.5 s, which tests the fence for longer. Default: auto.")
     private SignOffPolicy signOff = SignOffPolicy.AUTO;
 
+    @Option(names = "--large-payouts", description = "Send payouts of about 8 KiB, the maximum size.")
+    boolean hasLargePayouts;
+
     @Override
     public Integer call() throws IOException {
-        ChaosRun.Options options =
-                new ChaosRun.Options(seed, failoverCount, Duration.ofSeconds(maxDurationSeconds), faults);
+        ChaosRun.Options options = new ChaosRun.Options(
+                seed, failoverCount, Duration.ofSeconds(maxDurationSeconds), faults, hasLargePayouts);
         ChaosReport report = newCluster.runOnNewCluster(
                 signOff == SignOffPolicy.MANUAL,
                 cluster -> new ChaosRun(cluster, options, Output::logProgress).run(),

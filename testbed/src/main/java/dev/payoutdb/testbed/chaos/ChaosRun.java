@@ -11,6 +11,7 @@ import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.HistoryChecker;
+import dev.payoutdb.testbed.history.KeySpace;
 import dev.payoutdb.testbed.history.Verdict;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.LoadGenerator;
@@ -52,7 +53,8 @@ public final class ChaosRun {
      * @param failoverCount the run ends after this many failovers
      * @param maxDuration the run starts no fault after this time
      */
-    public record Options(long seed, int failoverCount, Duration maxDuration, List<Fault> faults) {}
+    public record Options(
+            long seed, int failoverCount, Duration maxDuration, List<Fault> faults, boolean hasLargePayouts) {}
 
     private record Episode(Fault fault, long startMicros, long endMicros) {}
 
@@ -68,7 +70,10 @@ public final class ChaosRun {
     /** Leaves the history in {@code history.bin} in the cluster's directory. */
     public ChaosReport run() throws IOException {
         api.updateProviderSettings(Map.of("decline_probability", 0.02));
-        try (LoadGenerator generator = LoadGenerator.create(endpoints, options.seed())) {
+        try (LoadGenerator generator = new LoadGenerator(
+                endpoints,
+                new History(new KeySpace(options.seed(), 0, options.hasLargePayouts())),
+                LoadGenerator.Options.DEFAULT)) {
             Load load = generator.start(createProfile(generator.getShardMap().shardCount()));
             try {
                 injectFaults(generator);

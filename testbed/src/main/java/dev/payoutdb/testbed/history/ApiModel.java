@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -56,7 +57,8 @@ public final class ApiModel {
             long amountMinor,
             String currency,
             Destination destination,
-            String reference)
+            String reference,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> metadata)
             implements Content {}
 
     public record Destination(String routingNumber, String accountNumber, String holderName) {}

@@ -4,16 +4,26 @@ import com.google.common.primitives.Longs;
 import dev.payoutdb.testbed.history.ApiModel.Content;
 import dev.payoutdb.testbed.history.ApiModel.Destination;
 import dev.payoutdb.testbed.history.ApiModel.Request;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /**
  * Derives a payout's key and content from its index, so that a history need not store them.
  *
  * @param idOffset added to each index; generators that share a seed use offsets at least 2^31 apart
+ * @param hasLargePayouts whether metadata brings each payout close to the maximum size
  */
-public record KeySpace(long seed, long idOffset) {
+public record KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
+    private static final int METADATA_ENTRY_COUNT = 16;
+    private static final int METADATA_RANDOM_BYTES = 369;
     private static final List<String> CURRENCIES = List.of("USD", "USD", "USD", "USD", "USD", "USD", "EUR", "JPY");
+
+    public KeySpace(long seed, long idOffset) {
+        this(seed, idOffset, false);
+    }
 
     public static String formatAccountId(int account) {
         return "w" + account;
@@ -44,7 +54,18 @@ public record KeySpace(long seed, long idOffset) {
                         "011000015",
                         Long.toString(random.nextLong(100_000_000_000L, 1_000_000_000_000L)),
                         "Zoë Worker " + account),
-                "Salary " + random.nextInt(1_000_000));
+                "Salary " + random.nextInt(1_000_000),
+                hasLargePayouts ? createMetadata(random) : Map.of());
+    }
+
+    private static Map<String, String> createMetadata(SplittableRandom random) {
+        Map<String, String> metadata = new TreeMap<>();
+        byte[] bytes = new byte[METADATA_RANDOM_BYTES];
+        for (int index = 0; index < METADATA_ENTRY_COUNT; index++) {
+            random.nextBytes(bytes);
+            metadata.put("m" + index, Base64.getEncoder().encodeToString(bytes));
+        }
+        return metadata;
     }
 
     /**

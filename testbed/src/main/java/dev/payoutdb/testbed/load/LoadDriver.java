@@ -199,7 +199,8 @@ final class LoadDriver {
                 original.amountMinor() + (otherAccount ? 0 : 1),
                 original.currency(),
                 original.destination(),
-                original.reference());
+                original.reference(),
+                original.metadata());
         ShardMap shardMap = traffic.observer().getShardMap();
         List<Integer> shards = Stream.of(
                         shardMap.getClaimShard(request.idempotencyKey()), shardMap.getAccountShard(request.accountId()))

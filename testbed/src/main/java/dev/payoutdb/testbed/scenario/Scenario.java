@@ -13,6 +13,7 @@ import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.HistoryChecker;
+import dev.payoutdb.testbed.history.KeySpace;
 import dev.payoutdb.testbed.history.Verdict;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.LoadGenerator;
@@ -44,9 +45,13 @@ public final class Scenario implements AutoCloseable {
     private final ApiClient client;
 
     public Scenario(LocalCluster cluster, long seed) throws IOException {
+        this(cluster, new KeySpace(seed, 0));
+    }
+
+    public Scenario(LocalCluster cluster, KeySpace keySpace) throws IOException {
         this.cluster = cluster;
         ClusterEndpoints endpoints = ClusterEndpoints.readClusterDirectory(cluster.getDirectory());
-        generator = LoadGenerator.create(endpoints, seed);
+        generator = new LoadGenerator(endpoints, new History(keySpace), LoadGenerator.Options.DEFAULT);
         client = new ApiClient(endpoints);
     }
 

@@ -18,7 +18,7 @@ class ChaosIT {
     @Test
     void keepsEveryPromiseUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException {
-        ChaosRun.Options options = new ChaosRun.Options(1, 8, Duration.ofMinutes(5), List.of(Fault.values()));
+        ChaosRun.Options options = new ChaosRun.Options(1, 8, Duration.ofMinutes(5), List.of(Fault.values()), false);
         try (LocalCluster cluster =
                 LocalCluster.up(new ClusterOptions(directory).setShardCount(2).applyShortRunSettings())) {
             ChaosReport report = new ChaosRun(cluster, options, System.out::println).run();
