@@ -90,7 +90,9 @@ public final class AuditCommand extends OperatorCommand {
                 SpillPartitions<AuditRecord> partitions =
                         new SpillPartitions<>(expectedRecordCount, AuditRecord.CODEC)) {
             Auditor auditor = new Auditor(
-                    new HttpAuditSources(client, provider), Duration.ofSeconds(settleTimeoutSeconds), partitions);
+                    new HttpAuditSources(client, provider, new ForeignReceipts(operator)),
+                    Duration.ofSeconds(settleTimeoutSeconds),
+                    partitions);
             try (Progress progress = terminal.startProgress("Reading payouts and receipts", expectedRecordCount)) {
                 auditor.scanSources(progress);
             }

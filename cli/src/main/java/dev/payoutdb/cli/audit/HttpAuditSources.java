@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the routers and the provider. */
-record HttpAuditSources(PayoutdbClient client, ProviderClient provider) implements AuditSources {
+record HttpAuditSources(PayoutdbClient client, ProviderClient provider, ForeignReceipts foreignReceipts)
+        implements AuditSources {
     @Override
     public void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException {
         OperatorClient operator = client.createOperatorClient();
@@ -33,8 +34,10 @@ record HttpAuditSources(PayoutdbClient client, ProviderClient provider) implemen
         provider.listReceipts(afterReceiptId)
                 .forEachPage(
                         Listing.MAX_PAGE_SIZE,
-                        page -> pageConsumer.accept(
-                                page.stream().map(AuditRecord::fromReceipt).toList()));
+                        page -> pageConsumer.accept(page.stream()
+                                .filter(receipt -> !foreignReceipts.contains(receipt))
+                                .map(AuditRecord::fromReceipt)
+                                .toList()));
     }
 
     @Override
