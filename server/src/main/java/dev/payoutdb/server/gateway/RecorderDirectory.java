@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.RecorderId;
 import dev.payoutdb.core.proto.RecorderProbe;
 import dev.payoutdb.core.proto.RecorderProbeReply;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -35,6 +36,8 @@ final class RecorderDirectory {
     /** A selected recorder stays unless another is this much nearer, because a request's batches must name the same ones. */
     private static final long HYSTERESIS_MS = 5;
 
+    private static final long WARNING_DELAY_MS = 15_000;
+
     private static final class Candidate {
         final Queue<Long> roundTripsMs = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
         RecorderId id = RecorderId.getDefaultInstance();
@@ -57,11 +60,23 @@ final class RecorderDirectory {
     private final Map<String, Candidate> candidates = new TreeMap<>();
     private List<RecorderId> selected = List.of();
     private long nextProbeAtMs;
+    private long lastSelectedAtMs;
 
     RecorderDirectory(Environment environment, long gatewayIncarnation) {
         this.environment = environment;
         this.gatewayIncarnation = gatewayIncarnation;
         this.nextProbeAtMs = environment.loop().monotonicMillis();
+        this.lastSelectedAtMs = nextProbeAtMs;
+        environment.conditions().addSource(sink -> {
+            if (environment.loop().monotonicMillis() - lastSelectedAtMs > WARNING_DELAY_MS) {
+                sink.add(
+                        "gateway_without_recorder",
+                        Severity.WARNING,
+                        environment.processName(),
+                        "No witness answers in time to record write grants. Payouts are sent, but a crash would leave all pulled ones uncertain.",
+                        "Let the gateways connect to the witnesses' listen addresses.");
+            }
+        });
     }
 
     /** Returns up to two recorders, in the order in which their grants are requested. */
@@ -89,6 +104,7 @@ final class RecorderDirectory {
         if (nowMs < nextProbeAtMs) {
             return;
         }
+        lastSelectedAtMs = selected.isEmpty() ? lastSelectedAtMs : nowMs;
         nextProbeAtMs = nowMs + PROBE_INTERVAL_MS;
         Envelope probe = Envelope.newBuilder()
                 .setRecorderProbe(RecorderProbe.newBuilder()
