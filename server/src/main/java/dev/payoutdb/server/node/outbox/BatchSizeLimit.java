@@ -8,12 +8,24 @@ public final class BatchSizeLimit {
     private static final int MAX_CONSECUTIVE_FAILURES = 3;
     private static final int RECOVERY_FACTOR = 8;
     private static final int MAX_BATCH_PAYOUTS = 2_000;
+    private static final long PROBE_INTERVAL_MS = 1_000;
 
     private int maxPayouts = MAX_BATCH_PAYOUTS;
     private int consecutiveFailureCount;
+    private long nextProbeAtMs = Long.MIN_VALUE;
 
     int getMaxPayouts() {
         return maxPayouts;
+    }
+
+    /** Returns whether a batch may be formed now. While requests fail, one may in each interval. */
+    boolean takePermit(long nowMs) {
+        if (maxPayouts > 1) {
+            return true;
+        }
+        boolean isDue = nowMs >= nextProbeAtMs;
+        nextProbeAtMs = isDue ? nowMs + PROBE_INTERVAL_MS : nextProbeAtMs;
+        return isDue;
     }
 
     /** Records the end of a batch's request. */

@@ -149,7 +149,10 @@ public final class Outbox implements StateListener {
             return;
         }
         Puller puller = findPreferredPuller();
-        while (puller != null && !puller.held.isEmpty() && !queue.isEmpty()) {
+        while (puller != null
+                && !puller.held.isEmpty()
+                && !queue.isEmpty()
+                && sizeLimit.takePermit(context.getMonotonicMs())) {
             Pull pull = puller.held.getFirst().request().getPull();
             List<String> keys = queue.reserve(Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
             if (keys.isEmpty()) {
