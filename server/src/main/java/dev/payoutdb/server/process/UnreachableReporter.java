@@ -51,6 +51,7 @@ final class UnreachableReporter {
                 field -> field.startsWith(prefix) || field.startsWith(TopologyFields.formatPrefix("kind=router")));
         HealthReport.Builder report = HealthReport.newBuilder()
                 .setVersion(Release.VERSION)
+                .setWallTimeMs(environment.loop().currentTimeMillis())
                 .putAllProperties(addresses)
                 .addConditions(
                         Condition.newBuilder()

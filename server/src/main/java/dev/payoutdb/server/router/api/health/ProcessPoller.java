@@ -111,6 +111,10 @@ final class ProcessPoller {
         Round round = currentRound;
         if (round != null && round.requestId() == envelope.getRequestId()) {
             round.pending().remove(name);
+            // A process whose newest report is a relayed one cannot be reached, so the round does not wait for it.
+            received.getRelayedList().stream()
+                    .filter(relayed -> relayed.getReport().equals(getPeer(relayed.getRouter()).report))
+                    .forEach(relayed -> round.pending().remove(relayed.getRouter()));
             completeIfAnswered(round);
         }
     }
