@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { defects, dialog, getButton, page, saveScreenshot, signIn, submitDialog } from './browser.js';
 
-const { PAYOUTDB_URL, OTHER_ROUTER_URL, OPERATOR_TOKEN, ROUTER_PID } = process.env;
+const { PAYOUTDB_URL, OTHER_ROUTER_URL, OPERATOR_TOKEN, ROUTER_PID, PROVIDER_URL, PROVIDER_TOKEN } = process.env;
 const LONG_KEY = 'k'.repeat(255);
 
 const rows = page.locator('.paged[aria-busy=false] tbody tr');
@@ -27,17 +27,18 @@ async function checkScreen(name) {
   assert.deepEqual(clipped, []);
 }
 
-/** Acts as a client or a second operator. */
-async function postToOtherRouter(path, body) {
-  const headers = { Authorization: `Bearer ${OPERATOR_TOKEN}` };
-  const response = await fetch(OTHER_ROUTER_URL + path, { method: 'POST', headers, body: JSON.stringify(body) });
+async function post(url, token, body) {
+  const headers = { Authorization: `Bearer ${token}` };
+  const response = await fetch(url, { method: 'POST', headers, body: JSON.stringify(body) });
   assert.ok(response.ok, await response.text());
 }
 
-function submitPayout(key, fields = {}) {
+/** Acts as a client or a second operator. */
+const postToOtherRouter = (path, body) => post(OTHER_ROUTER_URL + path, OPERATOR_TOKEN, body);
+
+function createPayout(key, fields = {}) {
   const destination = { routing_number: '011000015', account_number: '987654321012', holder_name: 'Test Holder' };
-  const payout = { idempotency_key: key, account_id: key, amount_minor: 1000, currency: 'USD', destination };
-  return postToOtherRouter('/v1/payouts', { ...payout, ...fields });
+  return { idempotency_key: key, account_id: key, amount_minor: 1000, currency: 'USD', destination, ...fields };
 }
 
 async function search(text) {
@@ -120,7 +121,9 @@ test('reissues the cancelled payout', async () => {
 });
 
 test('stops one payout of a pay run, and then the rest', async () => {
-  for (const key of ['wrong-0', 'wrong-1', 'wrong-2']) await submitPayout(key, { pay_run_id: 'wrong-file' });
+  for (const key of ['wrong-0', 'wrong-1', 'wrong-2']) {
+    await postToOtherRouter('/v1/payouts', createPayout(key, { pay_run_id: 'wrong-file' }));
+  }
   await openPage('Pay runs');
   await search('wrong-file');
   await getButton('Stop').first().click();
@@ -133,7 +136,7 @@ test('stops one payout of a pay run, and then the rest', async () => {
 });
 
 test('refreshes an open table', async () => {
-  await submitPayout('held');
+  await postToOtherRouter('/v1/payouts', createPayout('held'));
   await openPage('Search');
   await search('..');
   await page.getByText('No payout has this key.').waitFor();
@@ -147,6 +150,24 @@ test('refreshes an open table', async () => {
   await submitDialog('Resume', otherTab);
   await rows.getByText('paid', { exact: true }).waitFor();
   await otherTab.close();
+});
+
+test('leads from the alarms to a conflicting and an unexplained receipt', async () => {
+  const payouts = [createPayout('held', { amount_minor: 999 }), createPayout('sent-by-hand')];
+  await post(`${PROVIDER_URL}/v1/submissions`, PROVIDER_TOKEN, { payouts });
+  await openPage('Overview');
+  await page.locator('.notice', { hasText: 'no payout explains' }).getByRole('link').click({ timeout: 60_000 });
+  await getButton('Settle conflict').waitFor({ timeout: 60_000 });
+  await rows.getByText('sent-by-hand').first().waitFor();
+  await checkScreen('receipts');
+  await getButton('Accept').click();
+  await submitDialog('Accept');
+  await page.getByText('No unexplained receipt awaits a review.').waitFor();
+  await getButton('Settle conflict').click();
+  await dialog.getByLabel("The bank's confirmation").fill('Recalled');
+  await checkScreen('conflict');
+  await submitDialog('Settle');
+  await page.getByText('No receipt contradicts a payout.').waitFor();
 });
 
 test('switches a shard over', async () => {

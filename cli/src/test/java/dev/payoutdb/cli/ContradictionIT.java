@@ -1,10 +1,16 @@
 package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.Listing;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutScan;
+import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.testbed.cluster.ClusterFile;
@@ -14,8 +20,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A forced failover on real processes, after which the bank's log contradicts the shard's. */
@@ -34,12 +42,21 @@ class ContradictionIT extends AbstractCommandTest {
             "destination",
             DESTINATION);
 
+    /** Each continues a list that began before the forced failover. */
+    private final List<Runnable> listContinuations = new ArrayList<>();
+
     @Test
     void blocksSignOffUntilAnOperatorSettlesTheContradiction() throws Exception {
         startCluster(createOptions().setWitnessLayout(WitnessLayout.ONE_REGION), "west");
         String lostToken = forceFailoverAfterPlantedReceipt();
         checkBlockedSignOff();
         checkLostToken(lostToken);
+        assertThat(listContinuations)
+                .hasSize(3)
+                .allSatisfy(continuation -> assertThatThrownBy(continuation::run)
+                        .isInstanceOfSatisfying(
+                                PayoutdbException.class,
+                                error -> assertThat(error.getProblem().code()).isEqualTo("token_lost")));
         settleAndResume();
         checkWithheldAccount();
     }
@@ -59,6 +76,7 @@ class ContradictionIT extends AbstractCommandTest {
                 .contains("receipt_id");
         cluster.stallReplication(ReplicationScope.ALL);
         session.submitPayout(createRequest("lost", 300));
+        beginLists();
         cluster.destroy("east");
         cluster.resumeReplication(ReplicationScope.ALL);
         await().atMost(TIMEOUT).until(() -> runCommand("status").output().contains("no primary"));
@@ -76,6 +94,21 @@ class ContradictionIT extends AbstractCommandTest {
                 "test");
         runCommand(0, "ledger", "confirm-fence", "latest", "--reason", "the old gateway is destroyed", "--yes");
         return session.getToken();
+    }
+
+    /** Every page is read through a new listing, so that only its cursor connects it to the first. */
+    private void beginLists() {
+        OperatorClient operator = client.createOperatorClient();
+        String accountId = createRequest("lost", 300).accountId();
+        for (Supplier<Listing<Payout>> list : List.<Supplier<Listing<Payout>>>of(
+                () -> operator.listPayouts(null, null),
+                () -> client.openSession().listAccountPayouts(accountId))) {
+            String cursor = list.get().getPage(null, 1).nextCursor();
+            listContinuations.add(() -> list.get().getPage(cursor, 1));
+        }
+        PayoutScan scan = operator.openPayoutScan();
+        assertThat(scan.listRange(0, 0, Long.MAX_VALUE).stream()).hasSize(3);
+        listContinuations.add(scan::verifyPositions);
     }
 
     private void checkBlockedSignOff() {

@@ -129,7 +129,7 @@ class IncidentIT extends AbstractCommandTest {
         // The first router is dead, and the shard has no primary yet.
         assertThat(runCommand(0, "pay", writePayroll("during", 10)).output()).contains("10 rows");
         awaitShard(shard -> shard.state().equals("awaiting_sign_off"));
-        assertThat(runCommand(4, "status").output()).startsWith("PROBLEM  Shard 0: payments wait for a sign-off");
+        assertThat(runCommand(4, "status").output()).startsWith("PROBLEM  Shard 0: Payments wait for a sign-off");
         assertThat(runCommand(0, "ledger", "show", "latest").output())
                 .contains("25,025.00", "Next: payoutdb ledger sign-off incident-");
         runCommand(9, "ledger", "show", "s0-e99");

@@ -77,7 +77,7 @@ class ClusterCommandsIT {
                             .execute("revoke", "--topology", topology, "--name", "node-0-0"))
                     .isZero();
             await().atMost(TIMEOUT)
-                    .untilAsserted(() -> assertThat(runCommand(0, "status")).contains("Unreachable nodes: node-0-0"));
+                    .untilAsserted(() -> assertThat(runCommand(0, "status")).contains("node-0-0: Unreachable node"));
             runCommand(0, "cluster fault terminate node-0-0");
             runCommand(0, "cluster fault start node-0-0");
             await().atMost(TIMEOUT)

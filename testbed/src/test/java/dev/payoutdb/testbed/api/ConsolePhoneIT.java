@@ -48,15 +48,23 @@ class ConsolePhoneIT {
             NodeProject.runBrowserScript(
                     "test-phone",
                     Map.of(
-                            "PAYOUTDB_URL", url,
-                            "OTHER_ROUTER_URL", api.client.url(),
-                            "OPERATOR_TOKEN", api.operator.token(),
+                            "PAYOUTDB_URL",
+                            url,
+                            "OTHER_ROUTER_URL",
+                            api.client.url(),
+                            "PROVIDER_URL",
+                            api.cluster.getClusterFile().providerUrl(),
+                            "PROVIDER_TOKEN",
+                            api.cluster.getClusterFile().providerToken(),
+                            "OPERATOR_TOKEN",
+                            api.operator.token(),
                             "ROUTER_PID",
-                                    String.valueOf(api.cluster
-                                            .getClusterFile()
-                                            .getProcess("router-east")
-                                            .pid()),
-                            "TRUSTED_KEY_SHA256", hashHttpsKey(api.cluster)));
+                            String.valueOf(api.cluster
+                                    .getClusterFile()
+                                    .getProcess("router-east")
+                                    .pid()),
+                            "TRUSTED_KEY_SHA256",
+                            hashHttpsKey(api.cluster)));
 
             assertThat(api.auditor.listAll("/v1/gap-ledgers?limit=100"))
                     .allMatch(ledger -> ledger.get("signed_off").asBoolean());
