@@ -1,0 +1,218 @@
+package dev.payoutdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
+import dev.payoutdb.testbed.cluster.ClusterApi;
+import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.json.JsonFiles;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Finishes the incidents in which an earlier release was killed. See testbed/src/test/resources/compatibility/README.md.
+ */
+class UpgradeIT extends AbstractCommandTest {
+    private static final int PAYING_SHARD = 0;
+    private static final int PAUSED_SHARD = 1;
+    /** The fields of a ledger that no later work of a primary changes. */
+    private static final List<String> LEDGER_FIELDS = List.of(
+            "id",
+            "incident_id",
+            "old_epoch",
+            "new_epoch",
+            "cause",
+            "requested_by",
+            "replay_position",
+            "end_position",
+            "complete",
+            "unknown_range",
+            "forced",
+            "signed_off",
+            "signed_off_by",
+            "signed_off_totals",
+            "counts",
+            "totals");
+
+    private ClusterApi api;
+    private JsonNode expected;
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.3.0")
+    void paysEveryoneOnceOnTheDataOfRelease(String version) throws IOException {
+        Path clusterDirectory = directory.resolve("cluster");
+        extractArchive(version, clusterDirectory);
+        expected = JsonFiles.MAPPER.readTree(
+                clusterDirectory.resolve("expectations.json").toFile());
+        startCluster(createOptions().setShardCount(3), LocalCluster.WEST);
+        api = cluster.createOperatorApi(LocalCluster.WEST);
+
+        assertStoredDataIsServed();
+        for (JsonNode token : expected.required("session_tokens")) {
+            assertThat(getStatusInSession(token)).isEqualTo(200);
+        }
+        assertThat(getStatusInSession(expected.required("lost_session_token"))).isEqualTo(409);
+
+        CommandRun payRun = resubmitEverything(clusterDirectory.resolve("pay-run.csv"));
+        assertThat(listArrivals()).doesNotContainAnyElementsOf(getHeldKeys());
+        for (JsonNode ledger : api.listAll("/v1/gap-ledgers")) {
+            if (!ledger.required("signed_off").asBoolean()) {
+                await().atMost(TIMEOUT)
+                        .untilAsserted(() -> runCommand(
+                                0, "ledger", "sign-off", ledger.required("id").asText(), "--reason", "Upgraded"));
+            }
+        }
+        assertThat(api.get("/v1/shards/" + PAUSED_SHARD)
+                        .requireSuccess()
+                        .required("outbox_paused")
+                        .asBoolean())
+                .isTrue();
+        runCommand(0, "outbox", "resume", "--shard", Integer.toString(PAUSED_SHARD), "--reason", "Upgraded");
+        await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
+        assertThat(payRun.output()).contains(" 0 new, 30 replayed");
+
+        // A process that cannot read its store sets it aside and copies from its peers, which would hide the failure.
+        try (Stream<Path> paths = Files.walk(clusterDirectory.resolve("data"), 2)) {
+            assertThat(paths).noneMatch(path -> path.getFileName().toString().startsWith("corrupt-"));
+        }
+    }
+
+    private void assertStoredDataIsServed() {
+        Map<String, JsonNode> payouts =
+                api.listAll("/v1/payouts").stream().collect(Collectors.toMap(UpgradeIT::getKey, payout -> payout));
+        assertThat(payouts.keySet())
+                .containsAll(streamExpected("last_acknowledged_keys")
+                        .map(JsonNode::asText)
+                        .toList());
+        for (JsonNode payout : expected.required("payouts")) {
+            assertThat(payouts).containsKey(getKey(payout));
+            boolean wasSendable =
+                    getShard(payout) == PAYING_SHARD && hasState(payout, "pending") && !payout.hasNonNull("gap");
+            if (!wasSendable) {
+                assertHasFields(payouts.get(getKey(payout)), payout, getKey(payout));
+            }
+        }
+        for (JsonNode ledger : expected.required("ledgers")) {
+            String path = "/v1/gap-ledgers/" + ledger.required("id").asText();
+            assertHasFields(
+                    api.get(path).requireSuccess(),
+                    ledger.<ObjectNode>deepCopy().retain(LEDGER_FIELDS),
+                    path);
+        }
+        assertThat(api.listAll("/v1/operator-actions")).containsAll(expected.required("operator_actions"));
+    }
+
+    private CommandRun resubmitEverything(Path payRunFile) {
+        ClusterApi clientApi = new ClusterApi(
+                cluster.getClusterFile().getApiUrl(LocalCluster.EAST),
+                cluster.getClusterFile().clientToken());
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(clientApi
+                                .post("/v1/payout-batches", Map.of("payouts", expected.required("requests")))
+                                .requireSuccess()
+                                .findValues("error"))
+                        .isEmpty());
+        return runCommand(
+                0,
+                "pay",
+                payRunFile.toString(),
+                "--pay-run",
+                expected.required("pay_run_id").asText());
+    }
+
+    private void assertEveryoneIsPaidOnce() {
+        Set<String> unpaidKeys = collectKeys(streamExpected("payouts")
+                .filter(payout -> hasState(payout, "uncertain") || hasState(payout, "cancelled")));
+        // The killed gateway may have held a batch of the last payouts, which release 0.3.0 recorded nowhere else.
+        Set<String> earlierKeys = collectKeys(streamExpected("payouts"));
+        List<JsonNode> payouts = api.listAll("/v1/payouts");
+        Set<String> strandedKeys = collectKeys(payouts.stream()
+                .filter(payout -> getShard(payout) == PAYING_SHARD
+                        && hasState(payout, "uncertain")
+                        && getKey(payout).startsWith("load-")
+                        && !earlierKeys.contains(getKey(payout))));
+        Set<String> expectedKeys = Sets.difference(
+                Sets.union(earlierKeys, collectKeys(streamExpected("requests"))), Sets.union(unpaidKeys, strandedKeys));
+        assertThat(collectKeys(payouts.stream().filter(payout -> hasState(payout, "paid"))))
+                .containsExactlyInAnyOrderElementsOf(expectedKeys);
+        assertThat(listArrivals()).containsExactlyInAnyOrderElementsOf(expectedKeys);
+    }
+
+    /** Returns the pending payouts of the shards whose ledgers are unsigned. */
+    private Set<String> getHeldKeys() {
+        return collectKeys(streamExpected("payouts")
+                .filter(payout -> getShard(payout) != PAYING_SHARD && hasState(payout, "pending")));
+    }
+
+    private List<String> listArrivals() {
+        return cluster.createProviderApi().listAll("/v1/receipts").stream()
+                .map(UpgradeIT::getKey)
+                .toList();
+    }
+
+    private int getStatusInSession(JsonNode token) throws IOException {
+        // This payout is on the shard of the forced failover.
+        URI uri = URI.create(cluster.getClusterFile().getApiUrl(LocalCluster.WEST) + "/v1/payouts/uncertain-0");
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestProperty(
+                "Authorization", "Bearer " + cluster.getClusterFile().clientToken());
+        connection.setRequestProperty("Session-Token", token.asText());
+        return connection.getResponseCode();
+    }
+
+    private Stream<JsonNode> streamExpected(String field) {
+        return expected.required(field).valueStream();
+    }
+
+    /** A later release may add fields at any depth. */
+    private static void assertHasFields(JsonNode actual, JsonNode expectedNode, String path) {
+        if (expectedNode.isObject()) {
+            expectedNode.forEachEntry((name, value) -> assertHasFields(actual.path(name), value, path + "." + name));
+        } else {
+            assertThat((Object) actual).as(path).isEqualTo(expectedNode);
+        }
+    }
+
+    private static Set<String> collectKeys(Stream<JsonNode> payouts) {
+        return payouts.map(UpgradeIT::getKey).collect(Collectors.toSet());
+    }
+
+    private static String getKey(JsonNode payout) {
+        return payout.required("idempotency_key").asText();
+    }
+
+    private static int getShard(JsonNode payout) {
+        return payout.requiredAt("/commit/shard").asInt();
+    }
+
+    private static boolean hasState(JsonNode payout, String state) {
+        return payout.required("state").asText().equals(state);
+    }
+
+    private void extractArchive(String version, Path outputDirectory) throws IOException {
+        try (ZipInputStream input = new ZipInputStream(
+                getClass().getResourceAsStream("/compatibility/%s-incidents.zip".formatted(version)))) {
+            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+                Path file = outputDirectory.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(input, file);
+            }
+        }
+    }
+}
