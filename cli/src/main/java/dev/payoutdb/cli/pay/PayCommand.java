@@ -157,6 +157,7 @@ public final class PayCommand extends ClientCommand {
 
     private int sendPayroll(Payroll payroll, RowProblems problems, ClientOptions clientOptions, Terminal terminal)
             throws IOException, InterruptedException {
+        payroll.rewindRows();
         RowResults results = new RowResults(problems);
         Problem stopCause;
         try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO));
