@@ -69,12 +69,13 @@ class ContradictionIT extends AbstractCommandTest {
         session.submitPayout(createRequest("unaffected", 200));
         awaitShard(shard ->
                 Long.valueOf(2).equals(shard.payoutCount()) && Long.valueOf(0).equals(shard.payoutsAtRisk()));
+        // The old primary may find the planted receipts, and west must not learn of that.
+        cluster.stallReplication(ReplicationScope.ALL);
         assertThat(callProvider("/v1/submissions", Map.of("payouts", List.of(createRequest("contradicted", 999)))))
                 .contains("receipt_id");
         // The replaced payout is in no log, as if it had been lost in the unknown range.
         assertThat(callProvider("/v1/submissions", Map.of("payouts", List.of(REPLACEMENT))))
                 .contains("receipt_id");
-        cluster.stallReplication(ReplicationScope.ALL);
         session.submitPayout(createRequest("lost", 300));
         beginLists();
         cluster.destroy("east");

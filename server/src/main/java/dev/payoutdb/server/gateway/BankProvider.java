@@ -159,6 +159,9 @@ public interface BankProvider extends AutoCloseable {
 
         record Throttled(long retryAfterMs) implements ReadResult {}
 
-        record Failed(String reason) implements ReadResult {}
+        record Failed(String reason) implements ReadResult {
+            /** The bank no longer accepts the cursor, so its log is read again from the start. */
+            public static final Failed CURSOR_REJECTED = new Failed("The provider rejected the cursor");
+        }
     }
 }

@@ -155,11 +155,25 @@ final class ReceiptLogScanner {
                 case ReadResult.Failed(String reason) -> {
                     fetching = false;
                     LOG.warn("A read of the provider's receipt log failed: {}", reason);
-                    failReads(read -> read.sequence() <= readSequence
-                            && read.cursor().getProviderCursor().equals(cursor.getProviderCursor()));
+                    Predicate<WaitingRead> isAffected = read -> read.sequence() <= readSequence
+                            && read.cursor().getProviderCursor().equals(cursor.getProviderCursor());
+                    if (result.equals(ReadResult.Failed.CURSOR_REJECTED)
+                            && !cursor.getProviderCursor().isEmpty()) {
+                        removeReads(isAffected).forEach(this::restartScan);
+                    } else {
+                        failReads(isAffected);
+                    }
                 }
             }
         });
+    }
+
+    private void restartScan(WaitingRead waiting) {
+        enqueue(
+                waiting.shard(),
+                waiting.read().toBuilder().clearCursor().build(),
+                environment.loop().monotonicMillis(),
+                waiting.onPage());
     }
 
     private void completeFetch(ReceiptLogPage page, long readSequence) {

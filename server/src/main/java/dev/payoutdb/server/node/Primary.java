@@ -106,7 +106,15 @@ final class Primary implements NodeRole, WitnessRetention {
                 this::getIncarnation,
                 peer -> followers.getReport(peer).getDurable().getPosition());
         claimScans = new ClaimScanServer(context, scope, commitLog, writes);
-        reconciler = new Reconciler(context, scope, commitLog, appender, bodyRecovery, prefetch, outbox::isPulling);
+        reconciler = new Reconciler(
+                context,
+                scope,
+                commitLog,
+                appender,
+                bodyRecovery,
+                prefetch,
+                outbox::isPulling,
+                configuration::isCurrent);
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
@@ -227,7 +235,10 @@ final class Primary implements NodeRole, WitnessRetention {
             }
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
-            case FOLLOWER_REPORT -> followers.receive(peer, envelope.getFollowerReport());
+            case FOLLOWER_REPORT -> {
+                reconciler.observeFollower(peer, envelope.getFollowerReport().getDurable());
+                followers.receive(peer, envelope.getFollowerReport());
+            }
             case RECEIPT_NOTICE -> runIf(canConfirmEpoch(), () -> reconciler.receiveNotice(peer, envelope));
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {

@@ -98,6 +98,11 @@ public final class ClusterConfig {
         return this;
     }
 
+    public ClusterConfig setBankPageSize(int bankPageSize) {
+        this.bankPageSize = bankPageSize;
+        return this;
+    }
+
     public ClusterConfig setBankLimits(int maxPayoutsPerRequest, int maxRequestsPerSecond) {
         bankLimits = new BankProvider.Limits(maxPayoutsPerRequest, maxRequestsPerSecond);
         return this;

@@ -15,7 +15,7 @@ public final class ClusterImage {
     private final List<Long> committedPositions;
     private final long createdAtNanos;
 
-    /** Cuts the power of {@code machines}, which must include all nodes, witnesses and coordinators, and copies their disks. */
+    /** Cuts the power of {@code machines}, which must include the primaries, witnesses and coordinators, and copies their disks. */
     public ClusterImage(SimulatedCluster cluster, List<Machine> machines) {
         this.cluster = cluster;
         machines.forEach(Machine::cutPower);

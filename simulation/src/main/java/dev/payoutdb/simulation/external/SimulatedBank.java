@@ -60,6 +60,7 @@ public final class SimulatedBank {
     private boolean hasRefusedFalsely;
     private boolean rewritesNames;
     private int inFlightRequestCount;
+    private boolean cursorsExpired;
 
     private record Arrival(Receipt receipt, long visibleAtMs) {}
 
@@ -85,6 +86,11 @@ public final class SimulatedBank {
         world.trace().recordEvent("fault.foreign-receipt", payout.getIdempotencyKey());
         foreignKeys.add(payout.getIdempotencyKey());
         logArrival(payout);
+    }
+
+    /** Rejects every cursor until the log is read from its start. */
+    public void expireCursors() {
+        cursorsExpired = true;
     }
 
     public boolean isForeign(String idempotencyKey) {
@@ -307,6 +313,11 @@ public final class SimulatedBank {
 
     BankProvider.ReadResult readPage(String cursor) {
         world.trace().countPath("bank.log-page");
+        cursorsExpired &= !cursor.isEmpty();
+        if (cursorsExpired) {
+            world.trace().countPath("bank.cursor-rejected");
+            return BankProvider.ReadResult.Failed.CURSOR_REJECTED;
+        }
         int index = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
         List<Receipt> receipts = new ArrayList<>();
         while (receipts.size() < pageSize && isVisibleAt(index)) {

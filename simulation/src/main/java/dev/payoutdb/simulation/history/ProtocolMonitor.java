@@ -256,7 +256,8 @@ public final class ProtocolMonitor {
         verify(
                 earlier == null
                         || earlier.getPosition() <= durable.getPosition()
-                        || getHistory(shard).isDiscarded(earlier),
+                        || getHistory(shard).isDiscarded(earlier)
+                        || getHistory(shard).isRolledBack(earlier),
                 "reported-records-lost",
                 "%s reports %s, although it had fsynced %s on the same disk",
                 nodeName,
@@ -302,7 +303,7 @@ public final class ProtocolMonitor {
 
     private void verifyCommitted(Packet packet, LogPoint point) {
         ShardHistory history = getHistory(packet.envelope().getShard());
-        if (!history.isCommitted(point) && !history.isDiscarded(point)) {
+        if (!history.isCommitted(point) && !history.isDiscarded(point) && !history.isRolledBack(point)) {
             throw new Violation(
                     "uncommitted-record-shown",
                     "%s shows epoch=%d position=%d in a %s"

@@ -10,11 +10,14 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
@@ -153,6 +156,58 @@ class RestoreTest extends ForcedScenario {
 
         awaitRestoreEpochs();
         confirmAndSignOff();
+    }
+
+    @SeededTest
+    void detectsOldDisksByAFollowerThatKeptItsOwn(long seed) {
+        start(seed);
+        ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(eastReplica)));
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        writeUnsentPayout(createRequest());
+        cluster.runFor(1_000);
+
+        image.restoreDisks();
+        cluster.healAll();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void detectsOldDisksAtAProviderThatOnlyTheLostHistoryUsed(long seed) {
+        start(seed);
+        ClusterImage image = copyAllDisks();
+        PayoutRequest lost = payAtSecondBank();
+
+        image.restoreDisks();
+        cluster.healAll();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+        awaitState(write(createSession(), lost), PayoutState.PAID);
+    }
+
+    @SeededTest
+    void readsBothProvidersThatWereUsedSinceTheBackup(long seed) {
+        start(seed);
+        ShardBackup backup = createBackup(0);
+        List<PayoutRequest> lost = List.of(payNewPayout(createSession()), payAtSecondBank());
+
+        restoreBackups(backup);
+
+        confirmAndSignOff();
+        lost.forEach(request -> awaitState(write(createSession(), request), PayoutState.PAID));
+    }
+
+    private PayoutRequest payAtSecondBank() {
+        Topology edited = TopologyEdits.setProvider(
+                cluster.getTopology(), new ProviderSpec("second", List.of(), List.of("bank")));
+        cluster.getMachines().forEach(machine -> machine.setTopology(edited));
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(cluster.getPrimary(0).getNode().getState().getConfiguration().getProvider())
+                .isEqualTo("second");
+        return payNewPayout(createSession());
     }
 
     @SeededTest

@@ -154,6 +154,24 @@ class UnexplainedReceiptTest extends Scenario {
         assertThat(countPath("bank.log-page") - pageCountBefore).isBetween(4L, 6L);
     }
 
+    @SeededTest
+    void readsOnlyNewPagesUntilTheBankRejectsTheCursor(long seed) {
+        start(seed, new ClusterConfig().setShardCount(3).setBankPageSize(2));
+        awaitReceipts(writePayouts(20));
+        cluster.runFor(2 * INTERVAL_MS);
+        long pageCountBefore = countPath("bank.log-page");
+        cluster.getMachines().forEach(Machine::cutPower);
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        assertThat(countPath("bank.log-page") - pageCountBefore).isBetween(1L, 3L);
+
+        bank.expireCursors();
+        addForeignReceipt(createRequest());
+
+        runUntil("the receipt is found", () -> countAlarms() == 1);
+        assertThat(countPath("bank.cursor-rejected")).isPositive();
+    }
+
     private void writeFor(long durationMs) {
         long endMs = cluster.getWorld().scheduler().getNowMs() + durationMs;
         while (cluster.getWorld().scheduler().getNowMs() < endMs) {

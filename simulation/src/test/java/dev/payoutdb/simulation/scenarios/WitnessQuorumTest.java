@@ -195,6 +195,8 @@ class WitnessQuorumTest extends EvidenceOnlyScenario {
         start(seed, createEagerTrimming());
         PacketFilter stall = stallReplication();
         PacketFilter isolation = isolate(westReplica);
+        // A cursor record between the two payouts would be trimmed in west without ever reaching central.
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.RECEIPT_READ));
         String trimmedKey = writePayout();
         cluster.runFor(2_000);
         // The central witness learns neither of the trim nor of the second payout.

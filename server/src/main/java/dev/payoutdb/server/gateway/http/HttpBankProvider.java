@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 public final class HttpBankProvider implements BankProvider {
     private static final long READ_TIMEOUT_MS = 7_000;
     private static final int MAX_LOG_PAGE_SIZE = 10_000;
+    private static final List<Integer> CURSOR_REJECTION_STATUSES = List.of(400, 410, 422);
     private static final int PAGE_SIZE_FACTOR = 10;
     /** Keeps the receipts of a page or a lookup within one network message, and the scanner's cache within the heap. */
     private static final int MAX_READ_BYTES = 12 << 20;
@@ -252,7 +253,12 @@ public final class HttpBankProvider implements BankProvider {
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-        deliverRead(fetchLogPage(cursor, logPageSize).compose(this::decodeLogPage), onResult);
+        deliverRead(
+                fetchLogPage(cursor, logPageSize)
+                        .compose(reply -> !cursor.isEmpty() && CURSOR_REJECTION_STATUSES.contains(reply.status())
+                                ? Future.succeededFuture(ReadResult.Failed.CURSOR_REJECTED)
+                                : decodeLogPage(reply)),
+                onResult);
     }
 
     private Future<Reply> fetchLogPage(String cursor, int pageSize) {

@@ -76,6 +76,11 @@ public final class ConfigurationUpdater {
         return unapplied == null ? getConfiguration().getProvider() : unapplied.getFieldsOrThrow(AgreedFields.PROVIDER);
     }
 
+    /** Returns whether the applied values reflect a poll of this epoch. */
+    public boolean isCurrent() {
+        return newestDecidingPoll > 0 && unapplied == null;
+    }
+
     private Configuration getConfiguration() {
         return context.getState().getConfiguration();
     }

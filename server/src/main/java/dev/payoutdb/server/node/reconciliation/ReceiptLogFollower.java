@@ -16,6 +16,7 @@ import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads the new part of each provider's receipt log, once in every interval. If an open ledger has an assumption, the
@@ -45,12 +46,19 @@ final class ReceiptLogFollower {
     private final CommitLog commitLog;
     private final ReceiptLogScans scans;
     private final ReceiptNotices notices;
+    private final BooleanSupplier isConfigurationCurrent;
     private final ShardState state;
     private final Map<String, Subscription> subscriptions = new TreeMap<>();
     private boolean confirming;
 
     ReceiptLogFollower(
-            ShardContext context, Scope scope, CommitLog commitLog, ReceiptLogScans scans, ReceiptNotices notices) {
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            ReceiptLogScans scans,
+            ReceiptNotices notices,
+            BooleanSupplier isConfigurationCurrent) {
+        this.isConfigurationCurrent = isConfigurationCurrent;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -93,7 +101,8 @@ final class ReceiptLogFollower {
             }
             areAllChecked &= !subscription.blocksSending;
         }
-        if (areAllChecked && !unchecked.isEmpty() && !confirming) {
+        // The topology files may name a provider that only a lost history has used.
+        if (areAllChecked && !unchecked.isEmpty() && !confirming && isConfigurationCurrent.getAsBoolean()) {
             confirming = true;
             confirmAssumptions(unchecked);
         }

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.reconciliation;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.server.node.commit.CommitLog;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ public final class Reconciler implements StateListener {
     private final ForcedRecovery forcedRecovery;
     private final LogComparison comparison;
     private final ReceiptNotices notices;
+    private final RestoreDetector restoreDetector;
     private final ReceiptLogFollower logFollower;
     private final Set<String> checkedSources = new TreeSet<>();
     private final Set<String> unreachableSources = new TreeSet<>();
@@ -64,20 +67,21 @@ public final class Reconciler implements StateListener {
             PayoutAppender appender,
             BodyRecovery bodyRecovery,
             SourcePrefetch prefetch,
-            Predicate<String> isGatewayPulling) {
+            Predicate<String> isGatewayPulling,
+            BooleanSupplier isConfigurationCurrent) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
         this.bodyRecovery = bodyRecovery;
         state = context.getState();
         ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
-        RestoreDetector restoreDetector = new RestoreDetector(state, commitLog);
+        restoreDetector = new RestoreDetector(state, commitLog);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
         stores = new StoreCrossCheck(context, reader, verifier, prefetch, isGatewayPulling);
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
                 new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
-        logFollower = new ReceiptLogFollower(context, scope, commitLog, scans, notices);
+        logFollower = new ReceiptLogFollower(context, scope, commitLog, scans, notices, isConfigurationCurrent);
         lookups = new ReceiptLookups(
                 context,
                 scope,
@@ -110,6 +114,10 @@ public final class Reconciler implements StateListener {
         forcedRecovery.start();
         comparison.start();
         logFollower.start();
+    }
+
+    public void observeFollower(String follower, LogPoint committed) {
+        restoreDetector.observeFollower(follower, committed);
     }
 
     public void receiveNotice(String peer, Envelope request) {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.reconciliation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.Ledger;
@@ -61,6 +62,18 @@ final class RestoreDetector {
     void observeGatewayEpoch(long knownEpoch) {
         if (knownEpoch > commitLog.getEpoch()) {
             disproveAssumption("A gateway knows epoch=" + knownEpoch + ", which this shard does not.");
+        }
+    }
+
+    /** Considers the last {@code committed} record of a follower, whose disk may have escaped the restore. */
+    void observeFollower(String follower, LogPoint committed) {
+        boolean isUnknown = committed.getEpoch() > commitLog.getEpoch()
+                || (committed.getEpoch() == commitLog.getEpoch()
+                        && committed.getPosition() > commitLog.getEndPosition())
+                || state.getLedgers().wasNeverCommitted(committed, state.getApplied());
+        if (isUnknown) {
+            disproveAssumption("node=%s has committed epoch=%d position=%d, which this shard does not know."
+                    .formatted(follower, committed.getEpoch(), committed.getPosition()));
         }
     }
 

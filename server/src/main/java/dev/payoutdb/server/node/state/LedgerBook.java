@@ -152,6 +152,11 @@ public final class LedgerBook {
         return classifyPoint(point, applied) instanceof TokenCheck.Lost;
     }
 
+    /** Returns whether this history has no record at {@code point}, and no unknown range that could hold one. */
+    public boolean wasNeverCommitted(LogPoint point, LogPoint applied) {
+        return classifyPoint(point, applied) instanceof TokenCheck.Invalid;
+    }
+
     private TokenCheck classifyPoint(LogPoint token, LogPoint applied) {
         if (token.getPosition() == 0) {
             return new TokenCheck.Reached();

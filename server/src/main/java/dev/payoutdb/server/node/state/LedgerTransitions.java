@@ -140,9 +140,10 @@ final class LedgerTransitions {
                         .addAllCheckedSources(update.getCheckedSourcesList())
                         .addAllUnreachableSources(update.getUnreachableSourcesList());
             case SIGNED_OFF -> state.ledgers.signOff(ledger, stamp.timestampMs(), null);
-            case RECEIPTS_READ -> ledger.row.setReceiptsRead(true);
+            case RECEIPTS_READ -> ledger.row.setReceiptsRead(!ledger.isAssumptionDisproved());
             case CLAIMS_REBUILT -> ledger.row.setClaimsRebuilt(true);
-            case RESTORE_DETECTED -> ledger.row.setRestoreReason(update.getReason());
+            case RESTORE_DETECTED ->
+                ledger.row.setRestoreReason(update.getReason()).setReceiptsRead(false);
             case STEP_UNSPECIFIED, UNRECOGNIZED ->
                 throw new IllegalStateException("Unknown ledger step=" + update.getStepValue());
         }
