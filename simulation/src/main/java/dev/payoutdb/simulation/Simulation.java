@@ -28,6 +28,7 @@ import dev.payoutdb.simulation.runtime.World;
 import dev.payoutdb.simulation.workload.Clients;
 import dev.payoutdb.simulation.workload.Operator;
 import dev.payoutdb.simulation.workload.OperatorRoutine;
+import dev.payoutdb.simulation.workload.PayRunWorkload;
 import dev.payoutdb.simulation.workload.RandomWorkload;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class Simulation {
     private final OperatorRoutine routine;
     private final RandomFaults faults;
     private final FinalAudit audit;
+    private final PayRunWorkload payRuns;
 
     /** What a run adds to the random faults. The seed's last decimal digit selects it. */
     public enum Mode {
@@ -108,6 +110,7 @@ public final class Simulation {
         routine = new OperatorRoutine(operator, clients);
         faults = new RandomFaults(cluster, operator);
         audit = new FinalAudit(cluster, clients, operator);
+        payRuns = new PayRunWorkload(clients, operator);
     }
 
     public static Outcome runSeed(long seed) {
@@ -137,6 +140,7 @@ public final class Simulation {
         cluster.healAll();
         routine.setResolving(random.drawChance(0.3));
         routine.start();
+        payRuns.startInSomeRuns(workload::isRunning);
         workload.start();
         if (random.drawChance(0.9)) {
             cluster.runFor(random.nextLong(1_000, 2_000));
@@ -155,6 +159,10 @@ public final class Simulation {
         routine.setResolving(false);
         audit.verifyShardsPay();
         List<ShardListing> listings = audit.verifyConvergence();
+        for (int shard : cluster.getShards()) {
+            listings.get(shard).payouts().forEach(payRuns.getCancellations()::verifyFinalRow);
+            payRuns.getFeed(shard).verifyComplete(listings.get(shard).payouts());
+        }
         if (contents == WitnessContents.WHOLE_RECORDS
                 && cluster.getShards().stream()
                         .allMatch(shard -> findForcedLedger(shard).isEmpty())) {

@@ -179,7 +179,8 @@ final class PayoutAudit {
                         payout);
             case CANCELLED ->
                 verify(
-                        payout.hasResolvedBy()
+                        payout.hasCancelledBy()
+                                || payout.hasResolvedBy()
                                 || !payout.getEvidence().getReplaces().isEmpty(),
                         "cancelled-without-operator",
                         "%s",

@@ -44,6 +44,7 @@ final class ReplicaAudit {
                         history.getCommittedPosition());
                 verifyRows(node.getName(), state, history, listing);
                 verifyIndexes(node.getName(), state, listing);
+                PayRunAudit.verifyAggregates(state, listing.payouts());
             }
         }
     }

@@ -164,7 +164,7 @@ public final class Operator {
         sendToPrimary(shard, AdminRequest.newBuilder().setAct(actions), _ -> {});
     }
 
-    private void sendToPrimary(int shard, AdminRequest.Builder request, Consumer<Result<AdminReply>> onResult) {
+    void sendToPrimary(int shard, AdminRequest.Builder request, Consumer<Result<AdminReply>> onResult) {
         AdminRequest built = request.build();
         callRouter(router -> router.sendToPrimary(shard, built, TIMEOUT_MS, onResult));
     }

@@ -27,6 +27,7 @@ public final class RandomWorkload {
     private final long meanIntervalMs;
     private final double writeFraction;
     private Cancellable nextRequest = () -> {};
+    private boolean running;
 
     public RandomWorkload(Clients clients) {
         this.clients = clients;
@@ -41,7 +42,12 @@ public final class RandomWorkload {
         }
     }
 
+    public boolean isRunning() {
+        return running;
+    }
+
     public void start() {
+        running = true;
         nextRequest = world.scheduler().schedule(random.nextLong(2 * meanIntervalMs), this::start);
         Session session = random.drawElement(sessions);
         if (random.drawChance(0.1)) {
@@ -63,6 +69,7 @@ public final class RandomWorkload {
     }
 
     public void stop() {
+        running = false;
         nextRequest.cancel();
     }
 

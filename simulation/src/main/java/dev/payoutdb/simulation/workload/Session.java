@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.workload;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -60,10 +61,18 @@ public final class Session {
     }
 
     public void writePayouts(List<PayoutRequest> requests, Consumer<List<Result<WrittenPayout>>> onResults) {
+        writePayouts(requests, "", onResults);
+    }
+
+    public void writePayouts(
+            List<PayoutRequest> requests, String payRunId, Consumer<List<Result<WrittenPayout>>> onResults) {
+        List<PayoutSubmission> submissions = requests.stream()
+                .map(request -> new PayoutSubmission(request, payRunId, ""))
+                .toList();
         callRouter(OptionalLong.empty(), (target, demand) -> {
             List<WriteHistory.Attempt> attempts =
                     requests.stream().map(clients.writes::recordAttempt).toList();
-            target.writePayouts(requests, demand.options().token(), response -> {
+            target.submitPayouts(submissions, demand.options().token(), response -> {
                 for (int index = 0; index < requests.size(); index++) {
                     Result<WrittenPayout> result = response.results().get(index);
                     checkResult("write", requests.get(index).getIdempotencyKey(), result, demand);

@@ -4,14 +4,10 @@ import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
 import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
-import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
-import dev.payoutdb.core.proto.LogRecord;
-import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.file.Path;
@@ -65,15 +61,7 @@ class ReplacementChainTest {
     }
 
     private void loseAndCancel(String key) {
-        applyOutcome(state, applyBatch(state, key), Disposition.CLOSED);
-        applyRecord(
-                state,
-                LogRecord.newBuilder()
-                        .setOperatorAction(OperatorAction.newBuilder()
-                                .setResolve(Resolution.newBuilder()
-                                        .setIdempotencyKey(key)
-                                        .setExpectedVersion(state.getPayout(key).getVersion())
-                                        .setState(PayoutState.CANCELLED))));
+        TestRecords.loseAndResolve(state, key, PayoutState.CANCELLED);
         assertThat(state.getPayout(key).getState()).isEqualTo(PayoutState.CANCELLED);
     }
 }

@@ -5,9 +5,12 @@ import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Resolution;
 import java.util.List;
 
 final class TestRecords {
@@ -66,5 +69,18 @@ final class TestRecords {
                                         .setIdempotencyKey(key)
                                         .setReceiptId("receipt")
                                         .setDeclined(declined))));
+    }
+
+    /** Makes the payout uncertain, and records {@code result} as an operator. */
+    static void loseAndResolve(ShardState state, String key, PayoutState result) {
+        applyOutcome(state, applyBatch(state, key), Disposition.CLOSED);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOperatorAction(OperatorAction.newBuilder()
+                                .setResolve(Resolution.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setExpectedVersion(state.getPayout(key).getVersion())
+                                        .setState(result))));
     }
 }

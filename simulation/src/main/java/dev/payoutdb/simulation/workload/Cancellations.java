@@ -1,0 +1,135 @@
+package dev.payoutdb.simulation.workload;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.history.CommittedRecord;
+import dev.payoutdb.simulation.history.PayoutModel;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Cancels payouts and pay runs, and checks that nothing is sent against an acknowledged cancellation. */
+public final class Cancellations {
+    private static final Attribution REQUESTER =
+            Attribution.newBuilder().setActor("client").setReason("simulation").build();
+
+    /** A key or a pay run's ID, on one shard. */
+    private record Subject(int shard, String name) {}
+
+    private final SimulatedCluster cluster;
+    private final Operator operator;
+    private final Set<String> requestedNames = new HashSet<>();
+    private final Map<Subject, LogPoint> cancelledPayouts = new HashMap<>();
+    private final Map<Subject, LogPoint> cancelledRuns = new HashMap<>();
+
+    public Cancellations(SimulatedCluster cluster, Operator operator) {
+        this.cluster = cluster;
+        this.operator = operator;
+        cluster.getBank().addSendObserver((_, request) -> checkSend(request));
+    }
+
+    /** Passes the primary's result to {@code onResult}, or NOT_PRIMARY if there was none. */
+    public void cancelPayout(PayoutRequest request, Consumer<AdminResult.Code> onResult) {
+        String key = request.getIdempotencyKey();
+        int shard = getShard(request.getAccountId());
+        requestedNames.add(key);
+        OperatorActionList.Builder actions = OperatorActionList.newBuilder()
+                .addActions(
+                        OperatorAction.newBuilder().setAttribution(REQUESTER).setCancelIdempotencyKey(key));
+        operator.sendToPrimary(shard, AdminRequest.newBuilder().setAct(actions), result -> {
+            AdminReply reply = Results.findValue(result).orElseGet(AdminReply::getDefaultInstance);
+            AdminResult.Code code = reply.getActionResultsCount() == 0
+                    ? AdminResult.Code.NOT_PRIMARY
+                    : reply.getActionResults(0).getCode();
+            if (code == AdminResult.Code.OK) {
+                verify(cluster.getBank().findReceipt(key) == null, "paid-payout-cancelled", "key=%s", key);
+                cancelledPayouts.put(new Subject(shard, key), reply.getApplied());
+            }
+            cluster.getWorld().trace().countPath("client.cancel." + code.name().toLowerCase(Locale.ROOT));
+            onResult.accept(code);
+        });
+    }
+
+    /** Passes the shard's part of the run to {@code onResult}, or nothing if the cancellation was not acknowledged. */
+    public void cancelPayRun(int shard, String payRunId, Consumer<Optional<StoredPayRun>> onResult) {
+        requestedNames.add(payRunId);
+        PayRunRequest.Builder request =
+                PayRunRequest.newBuilder().setPayRunId(payRunId).setCancel(REQUESTER);
+        operator.sendToPrimary(shard, AdminRequest.newBuilder().setPayRun(request), result -> {
+            Optional<AdminReply> reply = Results.findValue(result).filter(AdminReply::hasPayRun);
+            reply.ifPresent(acknowledged -> {
+                cancelledRuns.putIfAbsent(new Subject(shard, payRunId), acknowledged.getApplied());
+                cluster.getWorld().trace().countPath("client.cancel-pay-run.ok");
+            });
+            onResult.accept(reply.map(acknowledged -> acknowledged.getPayRun().getPayRun()));
+        });
+    }
+
+    private void checkSend(PayoutRequest request) {
+        String key = request.getIdempotencyKey();
+        int shard = getShard(request.getAccountId());
+        verify(findSurvivingPoint(cancelledPayouts, shard, key).isEmpty(), "cancelled-payout-sent", "key=%s", key);
+        PayoutModel payout = cluster.getModel(shard).findPayout(key);
+        CommittedRecord batch = payout == null ? null : payout.getLastBatch();
+        if (payout != null && batch != null) {
+            findSurvivingPoint(cancelledRuns, shard, payout.getEvidence().getPayRunId())
+                    .ifPresent(point -> verify(
+                            batch.position() <= point.getPosition(),
+                            "cancelled-pay-run-sent",
+                            "key=%s was batched after %s",
+                            key,
+                            point));
+        }
+    }
+
+    /** Checks the final row of a payout against the cancellations that were requested and acknowledged. */
+    public void verifyFinalRow(StoredPayout payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        String key = evidence.getIdempotencyKey();
+        verify(
+                !payout.hasCancelledBy()
+                        || requestedNames.contains(key)
+                        || requestedNames.contains(evidence.getPayRunId()),
+                "cancelled-without-request",
+                "%s",
+                payout);
+        if (payout.hasCancelledBy()
+                || findSurvivingPoint(cancelledPayouts, getShard(evidence.getAccountId()), key)
+                        .isPresent()) {
+            verify(
+                    payout.getState() == PayoutState.CANCELLED
+                            && cluster.getBank().findReceipt(key) == null,
+                    "cancellation-undone",
+                    "%s",
+                    payout);
+        }
+    }
+
+    /** A forced failover may lose a cancellation. */
+    private Optional<LogPoint> findSurvivingPoint(Map<Subject, LogPoint> points, int shard, String name) {
+        return Optional.ofNullable(points.get(new Subject(shard, name)))
+                .filter(point -> !cluster.getMonitor().getHistory(shard).isDiscarded(point));
+    }
+
+    private int getShard(String accountId) {
+        return cluster.getTopology().getShardMap().getAccountShard(accountId);
+    }
+}

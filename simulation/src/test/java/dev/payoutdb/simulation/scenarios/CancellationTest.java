@@ -1,0 +1,192 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.workload.Cancellations;
+import dev.payoutdb.simulation.workload.ChangeFeedReader;
+import dev.payoutdb.simulation.workload.Results;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Cancellations of payouts and pay runs, racing with batches and failovers. */
+class CancellationTest extends ForcedScenario {
+    private static final String RUN = "run";
+
+    private Cancellations cancellations;
+
+    @Override
+    void start(long seed, ClusterConfig config) {
+        super.start(seed, config);
+        cancellations = new Cancellations(cluster, operator);
+    }
+
+    @SeededTest
+    void keepsCancellationsThatTheStandbyNeverReceived(long seed) {
+        start(seed);
+        disconnectBank();
+        PayoutRequest single = submitPayout("");
+        PayoutRequest line = submitPayout(RUN);
+        cluster.runFor(1_000);
+        stallReplication();
+        assertThat(cancelPayout(single)).isEqualTo(Code.OK);
+        assertThat(cancelPayRun()).containsExactly(PayoutState.CANCELLED);
+        awaitPromotionAfter(this::loseEast);
+        setBankConnected(true);
+        awaitReceipts(List.of(writePayout()));
+        assertCancelled(single, line, submitPayout(RUN));
+    }
+
+    @SeededTest
+    void letsEitherTheCancellationOrTheBatchWin(long seed) {
+        start(seed);
+        Map<PayoutRequest, Code> codes = new LinkedHashMap<>();
+        for (int resumeDelayMs = 0; resumeDelayMs < 300; resumeDelayMs += 5) {
+            operator.setOutboxPaused(0, true);
+            cluster.runFor(500);
+            PayoutRequest request = submitPayout("");
+            cluster.getWorld().scheduler().schedule(resumeDelayMs, () -> operator.setOutboxPaused(0, false));
+            cluster.runFor(150);
+            codes.put(request, cancelPayout(request));
+            cluster.runFor(1_000);
+        }
+        assertThat(codes.values()).containsOnly(Code.OK, Code.PRECONDITION_FAILED);
+        codes.forEach((request, code) -> assertThat(
+                        readPayout(request.getIdempotencyKey()).getState())
+                .isEqualTo(code == Code.OK ? PayoutState.CANCELLED : PayoutState.PAID));
+    }
+
+    @SeededTest
+    void refusesToCancelAPayoutWhoseBatchIsOnItsWay(long seed) {
+        start(seed);
+        PacketFilter handovers = network.holdPackets(Scenario::isBatchHandover);
+        PayoutRequest request = submitPayout("");
+        awaitMatch(handovers);
+        assertThat(cancelPayout(request)).isEqualTo(Code.PRECONDITION_FAILED);
+        handovers.remove();
+        awaitState(request.getIdempotencyKey(), PayoutState.PAID);
+    }
+
+    @SeededTest
+    void cancelsAPayoutWhoseBatchIsAbandonedAfterItsRunsCancellation(long seed) {
+        start(seed);
+        PacketFilter handovers = network.dropPackets(Scenario::isBatchHandover);
+        PayoutRequest line = submitPayout(RUN);
+        awaitMatch(handovers);
+        operator.setOutboxPaused(0, true);
+        assertThat(cancelPayRun()).containsExactly(PayoutState.PENDING);
+        handovers.remove();
+        assertCancelled(line);
+        operator.setOutboxPaused(0, false);
+    }
+
+    @SeededTest
+    void sendsNothingOfARunWhoseSweepAFailoverInterrupted(long seed) {
+        start(seed);
+        disconnectBank();
+        PayoutRequest line = submitPayout(RUN);
+        PacketFilter sweeps = network.dropPackets(matchNewAppends(LogRecord.KindCase.PAY_RUN_SWEEP));
+        cancellations.cancelPayRun(0, RUN, _ -> {});
+        awaitMatch(sweeps);
+        network.dropPackets(packet -> packet.envelope().getAdminRequest().hasPayRun());
+        awaitPromotionAfter(firstPrimary::destroy);
+        setBankConnected(true);
+        assertCancelled(line);
+    }
+
+    @SeededTest
+    void refusesCancellationsWhileABatchMayLieInAnUnknownRange(long seed) {
+        startWithOneRegion(seed, 1);
+        disconnectBank();
+        PayoutRequest line = submitPayout(RUN);
+        cluster.runFor(1_000);
+        stallReplication();
+        setBankConnected(true);
+        awaitReceipts(List.of(line.getIdempotencyKey()));
+        disconnectBank();
+        cluster.getMachines(ProcessKind.GATEWAY).forEach(gateway -> {
+            gateway.destroy();
+            gateway.start();
+        });
+        loseEast();
+        forceFailover();
+        assertThat(readPayout(line.getIdempotencyKey()).getState()).isEqualTo(PayoutState.PENDING);
+        assertThat(cancelPayout(line)).isEqualTo(Code.NOT_PRIMARY);
+        assertThat(cancelPayRun()).isEmpty();
+        setBankConnected(true);
+        confirmAndSignOff();
+        assertThat(cancelPayout(line)).isEqualTo(Code.PRECONDITION_FAILED);
+    }
+
+    @SeededTest
+    void replaysAPayoutUnderAnotherPayRun(long seed) {
+        start(seed);
+        PayoutRequest request = submitPayout("");
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(List.of(request), RUN, onResults));
+        WrittenPayout replay = Results.findValue(results.getFirst()).orElseThrow();
+        assertThat(replay.replayed()).isTrue();
+        assertThat(replay.payout().getEvidence().getPayRunId()).isEmpty();
+    }
+
+    @SeededTest
+    void rewindsAChangeCursorThatAForcedFailoverDiscarded(long seed) {
+        startWithOneRegion(seed, 1);
+        ChangeFeedReader feed = new ChangeFeedReader(cluster, operator, 0);
+        disconnectBank();
+        PayoutRequest request = submitPayout("");
+        cluster.runFor(1_000);
+        stallReplication();
+        writePayouts(20);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        feed.verifyComplete(List.of(readPayout(request.getIdempotencyKey())));
+        loseEast();
+        setBankConnected(true);
+        forceFailover();
+        confirmAndSignOff();
+        feed.verifyComplete(List.of(awaitState(request.getIdempotencyKey(), PayoutState.PAID)));
+    }
+
+    private void disconnectBank() {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+    }
+
+    private PayoutRequest submitPayout(String payRunId) {
+        PayoutRequest request = createRequest();
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(List.of(request), payRunId, onResults));
+        assertThat(results.getFirst()).isInstanceOf(Result.Success.class);
+        return request;
+    }
+
+    private Code cancelPayout(PayoutRequest request) {
+        return awaitResult(onResult -> cancellations.cancelPayout(request, onResult));
+    }
+
+    /** Returns the states of the run's payouts in the acknowledgement, or none without one. */
+    private List<PayoutState> cancelPayRun() {
+        Optional<StoredPayRun> run = awaitResult(onResult -> cancellations.cancelPayRun(0, RUN, onResult));
+        return run.orElseGet(StoredPayRun::getDefaultInstance).getTotalsList().stream()
+                .map(Total::getState)
+                .toList();
+    }
+
+    private void assertCancelled(PayoutRequest... requests) {
+        for (PayoutRequest request : requests) {
+            cancellations.verifyFinalRow(awaitState(request.getIdempotencyKey(), PayoutState.CANCELLED));
+        }
+    }
+}
