@@ -26,6 +26,7 @@ import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
 public final class AdminListings {
@@ -186,6 +187,13 @@ public final class AdminListings {
                 // The lost epoch may have begun anywhere in the last epoch before it.
                 sharedPosition = ledger.getEndPosition();
             }
+        }
+        if (listing.getAfterIndex() > ChangeIndex.getEndIndex(sharedPosition)) {
+            // A lost cancellation or replacement makes a payout owed again, and no record reports that.
+            sharedPosition = Stream.of(state.scanPending(0, 1), state.scanAwaitingReceipt(0, 1), state.scanFailed(0, 1))
+                    .flatMap(List::stream)
+                    .mapToLong(oldest -> oldest.position() - 1)
+                    .reduce(sharedPosition, Math::min);
         }
         return Math.clamp(listing.getAfterIndex(), 0, ChangeIndex.getEndIndex(sharedPosition));
     }
