@@ -104,10 +104,11 @@ class InvalidReceiptTest {
         String items = switch (path) {
             case "/v1/shards" -> "{\"shard\": 0, \"epoch\": 1, \"nodes\": []}";
             case "/v1/payouts" -> "{" + FIELDS + ", \"state\": \"paid\"}";
-            case "/v1/unexplained-receipts", "/v1/shards/0/receipts" -> "";
+
             case "/v1/receipts" ->
                 String.join(",", selectAfter(log, exchange.getRequestURI().getQuery()));
-            default -> String.join(",", log);
+            case "/v1/receipts/lookup" -> String.join(",", log);
+            default -> "";
         };
         byte[] body = "{\"other_system_key_prefixes\": [], \"%s\": [%s]}"
                 .formatted(path.equals("/v1/receipts/lookup") ? "receipts" : "data", items)
