@@ -8,8 +8,12 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.Receipt;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A provider on a manual loop that records every arrival. */
@@ -25,6 +29,12 @@ final class FakeBank implements BankProvider {
     final List<Integer> requestSizes = new ArrayList<>();
     Limits limits = new Limits(1_000, 0);
     Supplier<Behavior> nextBehavior = () -> Behavior.ANSWER;
+    /** Gives the result of a request instead of {@link #nextBehavior}. */
+    Function<List<ByteString>, Optional<SubmitResult>> findFailure = _ -> Optional.empty();
+    /** Lookups see only this many of the oldest receipts. */
+    int visibleReceiptCount = Integer.MAX_VALUE;
+
+    int lookupCount;
     boolean ready = true;
     boolean failsReads;
     long latencyMs = 40;
@@ -67,7 +77,7 @@ final class FakeBank implements BankProvider {
         assertThat(loop.nanoTime()).isLessThan(deadlineNanos);
         requestSizes.add(bodies.size());
         busyUntilMs = loop.monotonicMillis() + submitCostMs;
-        SubmitResult result = switch (nextBehavior.get()) {
+        SubmitResult result = findFailure.apply(bodies).orElseGet(() -> switch (nextBehavior.get()) {
             case ANSWER ->
                 new SubmitResult.Answered(
                         bodies.stream().map(this::recordArrival).toList());
@@ -77,15 +87,18 @@ final class FakeBank implements BankProvider {
                 bodies.forEach(this::recordArrival);
                 yield new SubmitResult.Unknown("connection reset");
             }
-        };
+        });
         loop.schedule(latencyMs, () -> onResult.accept(result));
     }
 
     @Override
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        lookupCount++;
+        Set<String> keys = new HashSet<>(idempotencyKeys);
         answerRead(
                 receipts.stream()
-                        .filter(receipt -> idempotencyKeys.contains(receipt.getIdempotencyKey()))
+                        .limit(visibleReceiptCount)
+                        .filter(receipt -> keys.contains(receipt.getIdempotencyKey()))
                         .toList(),
                 "",
                 onResult);

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -36,6 +37,7 @@ final class GatewayFixture {
     final Topology topology;
     Consumer<Sent> onSend = sent::add;
     Gateway gateway;
+    Conditions conditions;
 
     private final Random random = new Random(1);
     private Network.Receiver receiver;
@@ -82,10 +84,10 @@ final class GatewayFixture {
                 receiver = newReceiver;
             }
         };
-        gateway = new Gateway(
-                new Environment("gateway", loop, network, random, () -> topology, new SimpleMeterRegistry()),
-                bank,
-                rows);
+        Environment environment =
+                new Environment("gateway", loop, network, random, () -> topology, new SimpleMeterRegistry());
+        conditions = environment.conditions();
+        gateway = new Gateway(environment, bank, rows);
         gateway.start();
     }
 

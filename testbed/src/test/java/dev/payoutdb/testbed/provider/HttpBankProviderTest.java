@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.payoutdb.core.payout.RequestHash;
-import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.MetadataEntry;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
@@ -16,65 +15,26 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
-import dev.payoutdb.server.gateway.BankProviderConfig;
-import dev.payoutdb.server.gateway.BankProviderFactory;
-import dev.payoutdb.server.transport.NettyEventLoop;
-import dev.payoutdb.server.transport.NettyTransport;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the gateway's HTTP adapter against the simulated provider, over real sockets. */
-class HttpBankProviderTest {
-    private static final String TOKEN = "test-token";
+class HttpBankProviderTest extends AdapterFixture {
     private static final Duration QUIET_PERIOD = Duration.ofMillis(700);
 
     private static final Duration IDLE_PERIOD = Duration.ofMillis(600);
-    private static final EventLoopGroup LOOPS = NettyTransport.createGroup("gateway");
-
-    @TempDir
-    Path directory;
-
-    private ProviderServer server;
-    private BankProvider adapter;
-
-    @AfterAll
-    static void stopLoops() {
-        LOOPS.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-    }
-
-    @BeforeEach
-    void connect() throws IOException {
-        server = ProviderServer.start(directory, "127.0.0.1", 0, TOKEN);
-        adapter = openAdapter(server.getPort(), TOKEN);
-    }
-
-    @AfterEach
-    void disconnect() {
-        adapter.close();
-        server.close();
-    }
 
     @Test
     void returnsReceiptsWhoseHashesMatchTheBodies() throws Exception {
@@ -381,48 +341,5 @@ class HttpBankProviderTest {
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
         started.start();
         return started;
-    }
-
-    private static BankProvider openAdapter(int port, String token) {
-        BankProviderConfig config = new BankProviderConfig(
-                "http",
-                URI.create("http://127.0.0.1:" + port),
-                token,
-                new BankProvider.Limits(1_000, 0),
-                Set.of(),
-                true,
-                BankProviderConfig.Connection.DIRECT);
-        return BankProviderFactory.openProvider(
-                config, new NettyEventLoop(LOOPS.next(), Runnable::run, Throwable::printStackTrace));
-    }
-
-    private SubmitResult submitPayouts(List<ByteString> bodies, long timeoutMs) throws Exception {
-        return awaitResult(onResult ->
-                adapter.submit(bodies, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), onResult));
-    }
-
-    private <T> T awaitResult(Consumer<Consumer<T>> operation) throws Exception {
-        await().pollInterval(Duration.ofMillis(5)).until(adapter::isReady);
-        CompletableFuture<T> result = new CompletableFuture<>();
-        operation.accept(result::complete);
-        return result.get(20, TimeUnit.SECONDS);
-    }
-
-    private static List<ByteString> createBodies(int count) {
-        return IntStream.range(0, count)
-                .mapToObj(index -> PayoutRequest.newBuilder()
-                        .setIdempotencyKey("key-" + index)
-                        .setAccountId("w" + index)
-                        .setAmountMinor(215_075)
-                        .setCurrency("USD")
-                        .setDestination(Destination.newBuilder()
-                                .setRoutingNumber("011000015")
-                                .setAccountNumber("000123456789")
-                                .setHolderName("Zoë \"Z\" Example"))
-                        .addMetadata(
-                                MetadataEntry.newBuilder().setKey("pay_run").setValue("2027-01-15"))
-                        .build()
-                        .toByteString())
-                .toList();
     }
 }

@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** An HTTP/1.1 server on plain sockets, for faults that an HTTP library hides. It answers with no receipts. */
@@ -27,6 +29,14 @@ final class SocketBank implements AutoCloseable {
     /** Delays the replies to {@code GET} requests. */
     volatile boolean suspendsProbes;
 
+    /** The raw replies to the next requests with a body. */
+    final Queue<String> scriptedReplies = new ConcurrentLinkedQueue<>();
+
+    /** Closes each connection at once, like a server that refuses the handshake. */
+    volatile boolean closesConnections;
+
+    private final Set<Socket> scriptedSockets = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger probeCount = new AtomicInteger();
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> liveSockets = ConcurrentHashMap.newKeySet();
     private final AtomicInteger bodyCount = new AtomicInteger();
@@ -43,6 +53,18 @@ final class SocketBank implements AutoCloseable {
     /** Returns the number of requests of whose body at least one byte was read. */
     int getBodyCount() {
         return bodyCount.get();
+    }
+
+    int getProbeCount() {
+        return probeCount.get();
+    }
+
+    int getConnectionCount() {
+        return liveSockets.size();
+    }
+
+    boolean areScriptedConnectionsClosed() {
+        return scriptedSockets.stream().allMatch(Socket::isClosed);
     }
 
     int getExpectationCount() {
@@ -73,10 +95,14 @@ final class SocketBank implements AutoCloseable {
 
     private void serveConnection(Socket socket) {
         try (socket) {
+            if (closesConnections) {
+                return;
+            }
             socket.setSoLinger(true, 0);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
             for (List<String> headers = readHeaders(input); !headers.isEmpty(); headers = readHeaders(input)) {
                 if (headers.getFirst().startsWith("get ")) {
+                    probeCount.incrementAndGet();
                     await().atMost(Duration.ofMinutes(1))
                             .pollInSameThread()
                             .pollInterval(Duration.ofMillis(5))
@@ -105,6 +131,11 @@ final class SocketBank implements AutoCloseable {
                 .sum();
         if (bodyLength > 0 && input.skip(bodyLength) > 0) {
             bodyCount.incrementAndGet();
+            if (!scriptedReplies.isEmpty()) {
+                scriptedSockets.add(socket);
+                socket.getOutputStream().write(scriptedReplies.remove().getBytes(ISO_8859_1));
+                return;
+            }
         }
         writeReply(socket, 200, "{\"receipts\": []}");
     }
@@ -118,9 +149,11 @@ final class SocketBank implements AutoCloseable {
     }
 
     private static void writeReply(Socket socket, int status, String body) throws IOException {
-        socket.getOutputStream()
-                .write("HTTP/1.1 %d Status\r\nContent-Length: %d\r\n\r\n%s"
-                        .formatted(status, body.length(), body)
-                        .getBytes(ISO_8859_1));
+        socket.getOutputStream().write(formatReply(status, "", body).getBytes(ISO_8859_1));
+    }
+
+    static String formatReply(int status, String headerLines, String body) {
+        return "HTTP/1.1 %d Status\r\n%sContent-Length: %d\r\n\r\n%s"
+                .formatted(status, headerLines, body.length(), body);
     }
 }

@@ -21,7 +21,7 @@ final class ProviderProbe {
     private static final long CHECK_INTERVAL_MS = 50;
     private static final long HEALTHY_INTERVAL_MS = 300_000;
     private static final long MIN_REQUESTED_INTERVAL_MS = 2_000;
-    private static final long MIN_RETRY_DELAY_MS = 100;
+    private static final long MIN_RETRY_DELAY_MS = 500;
     private static final long MAX_RETRY_DELAY_MS = 30_000;
     private static final long TIMEOUT_MS = 3_000;
     private static final int MAX_REPLY_BYTES = 1 << 20;

@@ -1,0 +1,93 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.List;
+
+/** A bank that refuses, rewrites and returns payouts. */
+class BankBehaviorTest extends Scenario {
+    @SeededTest
+    void doesNotResendARequestThatTheBankRefusedAfterProcessingIt(long seed) {
+        start(seed);
+        bank.setFaults(BankFaults.createRefusals(0, 0, 1));
+        awaitState(writePayout(), PayoutState.PAID);
+        assertThat(countPath("bank.refusal-after-acceptance")).isPositive();
+    }
+
+    @SeededTest
+    void resendsThrottledPayoutsWithoutAnOperator(long seed) {
+        start(seed);
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        List<String> keys = writePayouts(5);
+        runUntil("a request is throttled", () -> countPath("bank.throttled") > 0);
+        // The lookups are throttled too, so the refused batches stay open across the failover.
+        cluster.runFor(30_000);
+        awaitPromotionAfter(firstPrimary::crash);
+        bank.clearFaults();
+        awaitReceipts(keys);
+    }
+
+    @SeededTest
+    void keepsABacklogPendingWhileTheBankLosesEveryRequest(long seed) {
+        start(seed);
+        bank.setFaults(BankFaults.createLostRequests());
+        writePayouts(10);
+        cluster.runFor(5_000);
+        List<String> keys = writePayouts(200);
+        cluster.runFor(20_000);
+        bank.clearFaults();
+        assertThat(keys).filteredOn(bank::wasRequestLost).hasSizeBetween(1, 50);
+        cluster.runFor(30_000);
+        awaitReceipts(keys.stream().filter(key -> !bank.wasRequestLost(key)).toList());
+    }
+
+    @SeededTest
+    void paysTheOtherPayoutsOfARequestThatOnePayoutFails(long seed) {
+        start(seed);
+        setBankConnected(false);
+        List<String> keys = writePayouts(30);
+        bank.rejectPayout(keys.getFirst());
+        setBankConnected(true);
+        awaitReceipts(keys.subList(1, keys.size()));
+        cluster.runFor(60_000);
+        long rejectionCount = countPath("bank.rejected");
+        cluster.runFor(40_000);
+        assertThat(countPath("bank.rejected")).isEqualTo(rejectionCount);
+        assertThat(readPayout(keys.getFirst()).getState()).isEqualTo(PayoutState.UNCERTAIN);
+    }
+
+    @SeededTest
+    void settlesAndReconstructsFromRewrittenReceipts(long seed) {
+        start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        bank.enableNameRewriting();
+        awaitState(writePayout(), PayoutState.PAID);
+        stallReplication();
+        String key = writePayout();
+        awaitReceipts(List.of(key));
+        awaitPromotionAfter(() -> {
+            getWitness(Site.EAST).crash();
+            firstPrimary.crash();
+        });
+        assertThat(awaitGapStatus(key, GapStatus.RECONSTRUCTED).getConflictingReceiptsList())
+                .isEmpty();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void takesAReturnForNoSecondArrival(long seed) {
+        start(seed);
+        String key = writePayout();
+        awaitState(key, PayoutState.PAID);
+        bank.returnPayout(key, "R02");
+        awaitPromotionAfter(firstPrimary::crash);
+        assertThat(awaitState(key, PayoutState.DECLINED).getBankReturn().getCode())
+                .isEqualTo("R02");
+        assertThat(readPayout(key).getConflictingReceiptsList()).isEmpty();
+    }
+}
