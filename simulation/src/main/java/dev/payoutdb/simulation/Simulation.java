@@ -181,6 +181,11 @@ public final class Simulation {
                 STEP_TIMEOUT_MS,
                 () -> cluster.findMachines(Machine::isStopping).isEmpty());
         cluster.healAll();
+        cluster.runUntil(
+                "every damaged store is repaired",
+                STEP_TIMEOUT_MS,
+                () -> cluster.findMachines(machine -> machine.getStore().hasDamage())
+                        .isEmpty());
     }
 
     /** Lets the cluster regain full redundancy, and then builds up a gap under traffic. Returns the stall. */

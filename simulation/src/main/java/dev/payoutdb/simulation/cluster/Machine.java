@@ -26,6 +26,8 @@ import dev.payoutdb.simulation.runtime.StorageFaults;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.Violation;
 import dev.payoutdb.simulation.runtime.World;
+import dev.payoutdb.storage.kv.DamagedStoreException;
+import dev.payoutdb.storage.kv.SalvagingKeyValueStore;
 import dev.payoutdb.storage.log.JournalLogStore;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -54,6 +56,8 @@ public final class Machine {
 
     private boolean stopping;
     private boolean damagedWhileRunning;
+    private boolean foreign;
+    private long startNanos;
     private boolean restartPending;
     private Cancellable supervisorRestart = () -> {};
     private long lastUncleanStopNanos = -1;
@@ -163,6 +167,7 @@ public final class Machine {
         supervisorRestart.cancel();
         stopping = false;
         damagedWhileRunning = false;
+        startNanos = world.scheduler().getNowNanos();
         loop = new SimulatedEventLoop(world, spec.name(), maxBlockingNanos, this::handleFailure);
         loop.runTask(this::startProcess);
     }
@@ -251,8 +256,67 @@ public final class Machine {
         return journalVerification == null || journalVerification.isIntact();
     }
 
+    /** Kills the process, and gives it the disk that a process of its name had in an earlier cluster. */
+    public void installForeignDisk(DiskImage image) {
+        world.trace().recordEvent("fault.foreign-disk", spec.name());
+        replaceDisk(image);
+        // A gateway goes on working, and ignores the foreign rows.
+        setForeign(spec.kind() != ProcessKind.GATEWAY);
+    }
+
+    public boolean isForeign() {
+        return foreign;
+    }
+
+    private void setForeign(boolean foreign) {
+        this.foreign = foreign;
+        cluster.getMonitor().setForeign(spec.name(), foreign);
+    }
+
+    /** Does what the runbook says for a foreign disk. */
+    public void replaceIfForeign() {
+        if (foreign) {
+            destroy();
+            start();
+        }
+    }
+
+    /** Applies {@code damage} to the key-value store, while the process goes on running. */
+    public void damageStore(Consumer<SimulatedKeyValueStore> damage) {
+        world.trace().recordEvent("fault.damaged-store", spec.name());
+        diskGeneration++;
+        // A running gateway attests from memory, so damage excuses only the pulls of its predecessors.
+        lastUncleanStopNanos = isRunning() ? startNanos : world.scheduler().getNowNanos();
+        damage.accept(store);
+    }
+
+    /** Kills the process, and empties its key-value store, as when that cannot be opened. The journal stays. */
+    public void loseStore() {
+        world.trace().recordEvent("fault.lost-store", spec.name());
+        loseData();
+        store = new SimulatedKeyValueStore(world.random(), storageFaults);
+    }
+
+    /** Runs a verification pass over the key-value store. */
+    public void verifyStore() {
+        store.verifyFiles();
+        if (spec.kind() == ProcessKind.GATEWAY && store.hasDamage()) {
+            loop.runTask(new SalvagingKeyValueStore(store)::salvage);
+        }
+    }
+
+    private Node createNode(Environment environment, LogStore logStore) {
+        try {
+            return new Node(environment, logStore, store);
+        } catch (DamagedStoreException _) {
+            store = new SimulatedKeyValueStore(world.random(), storageFaults);
+            return new Node(environment, logStore, store);
+        }
+    }
+
     private void replaceDisk(DiskImage image) {
         loseData();
+        setForeign(false);
         disk = image.disk().copyDurable();
         store = image.store().copyDurable();
         if (spec.kind() == ProcessKind.COORDINATOR) {
@@ -286,7 +350,7 @@ public final class Machine {
         switch (spec.kind()) {
             case NODE -> {
                 LogStore logStore = openObservedJournal();
-                node = new Node(environment, logStore, store);
+                node = createNode(environment, logStore);
                 stopAction = onStopped -> {
                     getNode().stop();
                     logStore.close();
@@ -305,7 +369,7 @@ public final class Machine {
                                 cluster,
                                 environment::getTopology,
                                 () -> cluster.getBank().connect(spec.name(), loop)),
-                        store);
+                        new SalvagingKeyValueStore(store));
                 stopAction = gateway::stop;
                 gateway.start();
             }
@@ -334,7 +398,7 @@ public final class Machine {
         LogStore journal = openJournal();
         journalVerification = new JournalVerification(journal, loop, world.trace());
         verifyJournal();
-        return cluster.getMonitor().observeLogStore(journal, getDiskId());
+        return foreign ? journal : cluster.getMonitor().observeLogStore(journal, getDiskId());
     }
 
     private void handleFailure(Throwable failure) {
@@ -343,6 +407,9 @@ public final class Machine {
         if (failure instanceof PowerCut) {
             world.trace().countPath("fault.power-cut-inside-task");
             cutPower();
+        } else if (failure instanceof DamagedStoreException) {
+            world.trace().countPath("fault.damaged-row-read");
+            terminate();
         } else if (storageFaults.consumeTriggered()) {
             world.trace().countPath("fault.storage-error");
             terminate();

@@ -43,6 +43,7 @@ public final class SimulatedCluster {
     private static final long MAX_EVENT_COUNT = 20_000_000;
 
     private final World world;
+    private final ClusterConfig config;
     private final SimulatedNetwork network;
     private final SimulatedBank bank;
     private final SimulatedEnsemble ensemble;
@@ -54,6 +55,7 @@ public final class SimulatedCluster {
 
     public SimulatedCluster(World world, ClusterConfig config) {
         this.world = world;
+        this.config = config;
         world.trace().write(Trace.Level.EVENTS, "***", config);
         topology = config.createTopology();
         network = new SimulatedNetwork(world.split());
@@ -74,6 +76,11 @@ public final class SimulatedCluster {
                 machines.put(spec.name(), new Machine(this, world.split(), spec, config.getMaxBlockingNanos()));
             }
         }
+    }
+
+    /** Returns the configuration with which the cluster was formatted. */
+    public ClusterConfig getConfig() {
+        return config;
     }
 
     public World getWorld() {
@@ -191,6 +198,8 @@ public final class SimulatedCluster {
             machine.getStorageFaults().clear();
             machine.getLoop().setPaused(false);
             machine.getLoop().setDiskStuck(false);
+            machine.replaceIfForeign();
+            machine.verifyStore();
             machine.start();
         }
     }

@@ -74,11 +74,15 @@ public final class DataLossBudget {
 
     private void observePacket(Packet packet) {
         Recovery recovery = recoveries.get(packet.source());
-        if (recovery != null
-                && cluster.getMachine(packet.source()).isJournalIntact()
-                && hasCaughtUp(recovery, packet)) {
+        if (recovery != null && hasIntactStores(cluster.getMachine(packet.source())) && hasCaughtUp(recovery, packet)) {
             recoveries.remove(packet.source());
         }
+    }
+
+    private static boolean hasIntactStores(Machine machine) {
+        return machine.isJournalIntact()
+                && !machine.isForeign()
+                && !machine.getStore().hasDamage();
     }
 
     private boolean hasCaughtUp(Recovery recovery, Packet packet) {

@@ -50,7 +50,9 @@ final class MachineFaults {
 
     /** Copies the disk of {@code machine}, for a later {@link Kind#OLD_DISK}. */
     void saveDisk(Machine machine) {
-        oldDisks.put(machine.getName(), machine.copyDisk());
+        if (!machine.isForeign()) {
+            oldDisks.put(machine.getName(), machine.copyDisk());
+        }
     }
 
     void inject(Kind kind, Machine machine) {

@@ -87,6 +87,7 @@ public final class RandomFaults {
         maxIntervalMs = random.drawLogUniform(300, 4_000);
         sparesGateways = random.drawChance(0.3);
         faults.addAll(List.of(this::injectIntoPrimary, this::injectIntoAnyMachine, this::stallReplication));
+        StoreFaults storeFaults = new StoreFaults(cluster, clock, random, budget);
         faults.addAll(drawSubset(List.of(
                 this::injectIntoPrimary,
                 this::injectIntoWitness,
@@ -95,6 +96,9 @@ public final class RandomFaults {
                 this::armTrigger,
                 this::armTrigger,
                 this::armTrigger,
+                storeFaults::installForeignDisk,
+                storeFaults::damageStore,
+                storeFaults::damageStore,
                 this::partitionSites,
                 this::partitionAtRandom,
                 this::loseSite,

@@ -28,8 +28,10 @@ import dev.payoutdb.simulation.runtime.World;
 import dev.payoutdb.storage.log.LogStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the safety rules at every step, from the messages, the log stores and the requests to the bank. */
@@ -45,6 +47,8 @@ public final class ProtocolMonitor {
     private final Map<String, KnownChunk.DiskId> disksByProcess = new HashMap<>();
     private final Map<KnownChunk.DiskId, LogPoint> reportedPointsByDisk = new HashMap<>();
     private final Map<Long, Long> firstPullNanosByIncarnation = new HashMap<>();
+
+    private final Set<String> foreignProcesses = new HashSet<>();
 
     public ProtocolMonitor(World world, Topology topology) {
         this.world = world;
@@ -102,7 +106,30 @@ public final class ProtocolMonitor {
         return new ObservedLogStore(logStore, this, disk, isNode);
     }
 
+    public void setForeign(String process, boolean foreign) {
+        if (foreign) {
+            foreignProcesses.add(process);
+        } else {
+            foreignProcesses.remove(process);
+        }
+    }
+
+    /** A process with another history's disk may ask and report, but takes part in nothing. */
+    private static void checkForeignPacket(Packet packet) {
+        Envelope envelope = packet.envelope();
+        verify(
+                !envelope.hasReadReply() && !envelope.hasWitnessAppendReply() && !envelope.hasSeal(),
+                "foreign-store-used",
+                "%s has the disk of another history, and sends a %s",
+                packet.source(),
+                packet.getKind());
+    }
+
     public void checkPacket(Packet packet) {
+        if (foreignProcesses.contains(packet.source())) {
+            checkForeignPacket(packet);
+            return;
+        }
         Envelope envelope = packet.envelope();
         int shard = envelope.getShard();
         String source = packet.source();

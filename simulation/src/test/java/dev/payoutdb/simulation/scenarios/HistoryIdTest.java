@@ -1,0 +1,95 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.Histories;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.faults.Rehearsal;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Session;
+import java.util.List;
+
+/** No process uses any part of another history's data. */
+class HistoryIdTest extends Scenario {
+    @SeededTest
+    void promotesAnotherNodeThanAStandbyWithARehearsalsDisk(long seed) {
+        start(seed);
+        List<String> keys = writePayouts(3);
+        installRehearsalDisk(seed, standby);
+        LogPoint applied = standby.getNode().getState().getApplied();
+        List<Packet> fetches = recordPackets(matchTo(standby, MessageCase.FETCH_REPLY));
+
+        awaitPromotionAfter(firstPrimary::crash);
+
+        keys.forEach(this::readPayout);
+        assertThat(cluster.getPrimary(0)).isNotSameAs(standby);
+        assertThat(fetches).isEmpty();
+        assertThat(standby.getNode().getState().getApplied()).isEqualTo(applied);
+    }
+
+    @SeededTest
+    void answersNoTokenReadFromARehearsalsDisk(long seed) {
+        start(seed);
+        Session session = createSession();
+        String key = write(session, createRequest());
+        installRehearsalDisk(seed, standby);
+        cluster.getNodes(0).stream().filter(node -> !node.equals(standby)).forEach(Machine::crash);
+        cluster.runFor(3_000);
+
+        assertRefused(tryRead(session, key, NO_BUDGET));
+    }
+
+    @SeededTest
+    void sealsWithoutAWitnessThatHasARehearsalsDisk(long seed) {
+        start(seed);
+        stallReplication();
+        List<String> keys = writePayouts(3);
+        installRehearsalDisk(seed, getWitness(Site.WEST));
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
+    }
+
+    @SeededTest
+    void adoptsNoHistoryFromAnEpochStartThatWasNeverCommitted(long seed) {
+        createCluster(seed, new ClusterConfig());
+        Machine witness = getWitness(Site.EAST);
+        cluster.healAll();
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)
+                .and(packet -> !packet.destination().equals(witness.getName())));
+        List<Packet> replies = recordPackets(matchFrom(witness, MessageCase.WITNESS_APPEND_REPLY));
+        runUntil("one witness has the first epoch start", () -> !replies.isEmpty());
+        List<Packet> appends = recordPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND));
+        cluster.runFor(500);
+
+        assertThat(replies).allMatch(reply -> Histories.isEmpty(reply.envelope().getHistory()));
+        assertThat(appends)
+                .isNotEmpty()
+                .allMatch(append -> Histories.isEmpty(append.envelope().getHistory()));
+        awaitPromotionAfter(firstPrimary::crash);
+    }
+
+    @SeededTest
+    void startsNoHistoryUntilEveryNodeIsEmpty(long seed) {
+        createCluster(seed, new ClusterConfig());
+        cluster.healAll();
+        installRehearsalDisk(seed, westReplica);
+
+        cluster.runFor(40_000);
+        assertThat(getModel().getEpoch()).isZero();
+
+        awaitPromotionAfter(westReplica::replaceIfForeign);
+    }
+
+    private void installRehearsalDisk(long seed, Machine machine) {
+        machine.installForeignDisk(new Rehearsal(seed, cluster).copyDisk(machine.getName()));
+        machine.start();
+        cluster.runFor(2_000);
+    }
+}

@@ -1,0 +1,116 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** A damaged state is repaired from a peer, and no copy is discarded before its replacement is complete. */
+class StateRepairTest extends Scenario {
+    @SeededTest
+    void repairsCopiesThatAreAllDamagedInDifferentRows(long seed) {
+        start(seed, createEagerTrimming().set(Setting.PAGE_BYTES, 200));
+        List<String> keys = writePayouts(5);
+        cluster.runFor(3_000);
+        List<Machine> damagedNodes = List.of(firstPrimary, standby, eastReplica, westReplica);
+        damagedNodes.forEach(node -> damagePayoutRow(node, keys.get(damagedNodes.indexOf(node))));
+        getMachine("node-0-3").destroy();
+        getMachine("node-0-3").start();
+        damagedNodes.forEach(Machine::verifyStore);
+
+        cluster.runUntil(
+                "every copy is repaired",
+                2 * TIMEOUT_MS,
+                () -> damagedNodes.stream().noneMatch(node -> node.getStore().hasDamage()));
+
+        keys.forEach(this::readPayout);
+    }
+
+    @SeededTest
+    void joinsTwoDamagedCopiesOnlyAtTheSamePosition(long seed) {
+        start(seed, new ClusterConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 100));
+        List<String> keys = writePayouts(2);
+        cluster.runFor(3_000);
+        PacketFilter reads = network.dropPackets(matchFrom(westReplica, MessageCase.SNAPSHOT_READ));
+        damagePayoutRow(westReplica, keys.getFirst());
+        westReplica.verifyStore();
+        cluster.runFor(1_000);
+        String laterKey = writePayout();
+        cluster.runFor(3_000);
+        damagePayoutRow(standby, keys.getLast());
+        network.dropPackets(matchFrom(standby, MessageCase.SNAPSHOT_READ));
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+        standby.verifyStore();
+        reads.remove();
+
+        runUntil("the replica is repaired", () -> !westReplica.getStore().hasDamage());
+
+        readPayout(laterKey);
+    }
+
+    @SeededTest
+    void keepsTheJournalOfANodeWhoseStateIsLost(long seed) {
+        start(seed, createEagerTrimming());
+        writePayouts(3);
+        cluster.runFor(3_000);
+        long resetCount = countPath("node.log-reset");
+
+        standby.loseStore();
+        standby.start();
+
+        runUntil("the state is repaired", () -> standby.getNode().getStatus().getAppliedPayoutCount() == 3);
+        assertThat(countPath("node.log-reset")).isEqualTo(resetCount);
+    }
+
+    @SeededTest
+    void switchesOverFromAPrimaryWithADamagedState(long seed) {
+        start(seed, createEagerTrimming());
+        String key = writePayout();
+        cluster.runFor(3_000);
+        damagePayoutRow(firstPrimary, key);
+
+        awaitPromotionAfter(firstPrimary::verifyStore);
+
+        assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.SWITCHOVER);
+        runUntil("the old primary is repaired", () -> !firstPrimary.getStore().hasDamage());
+    }
+
+    @SeededTest
+    void transfersNoUnchangedRowTwiceWhenTheSourceOfASnapshotDies(long seed) {
+        start(seed, createEagerTrimming().set(Setting.PAGE_BYTES, 100));
+        awaitReceipts(writePayouts(20));
+        cluster.runFor(3_000);
+        List<Packet> pages = recordPackets(matchTo(westReplica, MessageCase.SNAPSHOT_PAGE));
+        westReplica.destroy();
+        westReplica.start();
+        runUntil("half of the payouts are sent", () -> listPayoutKeys(pages).size() >= 10);
+        awaitMatch(network.dropPackets(matchTo(firstPrimary, MessageCase.SNAPSHOT_READ)));
+        assertThat(listPayoutKeys(pages)).hasSizeLessThan(20);
+
+        awaitPromotionAfter(firstPrimary::crash);
+
+        runUntil("the load completes", () -> westReplica.getNode().getStatus().getAppliedPayoutCount() == 20);
+        assertThat(listPayoutKeys(pages)).hasSize(20);
+    }
+
+    private static List<String> listPayoutKeys(List<Packet> pages) {
+        return pages.stream()
+                .flatMap(page -> page.envelope().getSnapshotPage().getKeysList().stream())
+                .map(ByteString::toStringUtf8)
+                .filter(key -> key.startsWith("p"))
+                .toList();
+    }
+
+    private static void damagePayoutRow(Machine node, String key) {
+        node.damageStore(store -> store.damageRow(("p" + key).getBytes(StandardCharsets.UTF_8)));
+    }
+}
