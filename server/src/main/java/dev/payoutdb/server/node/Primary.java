@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.PrimaryStatus;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
+import dev.payoutdb.core.proto.SwitchoverOffer;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
@@ -167,13 +168,26 @@ final class Primary implements NodeRole, WitnessRetention {
 
     /** Offers this role to the standby, with {@code reason} as the attribution. */
     void switchOver(String reason) {
-        switchover.begin(
-                PromotionRequest.newBuilder()
-                        .setAttribution(Attribution.newBuilder()
-                                .setActor(context.getName())
-                                .setReason(reason))
-                        .build(),
-                (_, _) -> {});
+        Attribution attribution = Attribution.newBuilder()
+                .setActor(context.getName())
+                .setReason(reason)
+                .build();
+        String standby = followers.getStandby();
+        if (followers.isReachable(standby)
+                && followers.getReport(standby).getDurable().getPosition()
+                        < context.getLog().getBase().getPosition()) {
+            // It needs a snapshot, which a damaged state cannot give. As a candidate, it copies the gap from the
+            // witnesses.
+            context.send(
+                    standby,
+                    context.createMessage()
+                            .setSwitchoverOffer(SwitchoverOffer.newBuilder()
+                                    .setEpoch(getEpoch())
+                                    .setAttribution(attribution)));
+        } else {
+            switchover.begin(
+                    PromotionRequest.newBuilder().setAttribution(attribution).build(), (_, _) -> {});
+        }
     }
 
     long countFencedWitnesses() {
