@@ -102,6 +102,26 @@ class StateRepairTest extends Scenario {
         assertThat(listPayoutKeys(pages)).hasSize(20);
     }
 
+    @SeededTest
+    void deletesItsOwnRowsThatTheSnapshotLacks(long seed) {
+        start(seed, createEagerTrimming());
+        setBankConnected(false);
+        List<String> keys = writePayouts(3);
+        cluster.runFor(2_000);
+        PacketFilter stall = network.dropPackets(matchFrom(eastReplica, MessageCase.FETCH));
+        cluster.runFor(1_000);
+        setBankConnected(true);
+        awaitReceipts(keys);
+        cluster.runFor(3_000);
+        List<Packet> pages = recordPackets(matchTo(eastReplica, MessageCase.SNAPSHOT_PAGE));
+
+        stall.remove();
+        cluster.runFor(5_000);
+
+        assertThat(pages).isNotEmpty();
+        assertThat(eastReplica.getNode().getState().scanPending(0, keys.size())).isEmpty();
+    }
+
     private static List<String> listPayoutKeys(List<Packet> pages) {
         return pages.stream()
                 .flatMap(page -> page.envelope().getSnapshotPage().getKeysList().stream())
