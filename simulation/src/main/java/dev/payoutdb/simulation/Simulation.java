@@ -146,14 +146,12 @@ public final class Simulation {
             cluster.runFor(random.nextLong(1_000, 2_000));
         }
         runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS, MAX_FAULT_PHASE_MS));
-        if (mode == Mode.SITE_LOSS) {
-            destroySite();
-        } else if (mode == Mode.FORCED_FAILOVER) {
-            forceFailover();
-        } else if (mode == Mode.RESTORE) {
-            restoreBackups();
-        } else if (mode == Mode.UNDECLARED_RESTORE) {
-            restoreColdCopy();
+        switch (mode) {
+            case STANDARD, PROVIDER_BOUND -> {}
+            case SITE_LOSS -> destroySite();
+            case FORCED_FAILOVER -> forceFailover();
+            case RESTORE -> restoreBackups();
+            case UNDECLARED_RESTORE -> restoreColdCopy();
         }
         workload.stop();
         routine.setResolving(false);
@@ -348,11 +346,13 @@ public final class Simulation {
         }
         cluster.runUntil("the bank has logged every held request", STEP_TIMEOUT_MS, cluster.getBank()::isSettled);
         for (int shard : cluster.getShards()) {
-            LedgerModel ledger = findForcedLedger(shard).orElseThrow();
-            repeatUntil(
-                    "the fence is confirmed",
-                    ledger::isFenceConfirmed,
-                    () -> operator.confirmFence(shard, ledger.getEpoch()));
+            for (LedgerModel ledger :
+                    List.copyOf(cluster.getModel(shard).getLedgers().values())) {
+                repeatUntil(
+                        "the fence is confirmed",
+                        () -> !ledger.isForced() || ledger.isFenceConfirmed(),
+                        () -> operator.confirmFence(shard, ledger.getEpoch()));
+            }
         }
     }
 

@@ -1,0 +1,35 @@
+# Restores, declared and undeclared
+
+## Problem
+
+A cold copy of all data directories of release 0.3.0, put back and started, paid 1,500 of 1,500 payouts again, 500 of them without any request.
+The docs only said not to do that, and there was no other way to take a backup.
+
+## Detection
+
+Old disks are consistent with each other, so nothing in them shows their age. The trigger is therefore the seal: with two readmitted witnesses it is a proof, and with
+fewer it is an assumption. The assumption is in the epoch start, because the first primary readmits the witnesses, and its successor would see nothing unusual.
+
+| Question | Options | Choice |
+|---|---|---|
+| What waits for the check? | Everything, or only sending | Sending, cancellations and "not found". A power cut with the bank down should not refuse payrolls. A client can then give a lost key to another account before the detection. Waiting for all shards would close that, but one dead shard would stop all payments after every power cut. |
+| How does the restore epoch start? | As a forced failover, or with an ordinary seal | An ordinary seal. A forced epoch voids the witnesses, so a crash in the middle would need a second operator action. |
+| Which epoch? | A fixed jump, or the Unix time in seconds | The time. Two restores of one backup would jump to the same epoch. |
+| When does it jump? | At every assumed seal, or after the disproof | After the disproof, so a power cut keeps small epochs. The epochs in between may repeat those of the lost history, so all their tokens count as lost. |
+
+The stricter token rule at first also decided whether a follower had diverged. All four followers would have archived their data at once. Replication now has its own test of a position.
+
+A power cut during a restore started a second restore in the random simulation: the first one's expected unknown receipts disproved the new assumption. An unfinished forced ledger now suspends the detection.
+
+## Backups
+
+| Option | Why not, or why |
+|---|---|
+| RocksDB checkpoints on each follower's machine | Cheapest, but an operator must collect 40 directories, and they depend on RocksDB's format. |
+| The export API | It masks account numbers, lacks claims and batches, and loads the primaries. |
+| **A follower's snapshot, streamed through a router** | One command, with the code that already fills an empty follower. The router's loop copies every byte, so pages are 256 KiB and the client limits the rate. |
+
+A consistent cut across shards is unnecessary, because a restore rebuilds the claims from all shards and reads the bank's log from each shard's own cursor.
+No role could read a whole account number before, so backups got a role of their own instead of widening the operator's.
+
+A restored node starts a new history by itself only if all three witnesses are empty. Restored into a running cluster by mistake, it counts as foreign.
