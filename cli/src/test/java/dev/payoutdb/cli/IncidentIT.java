@@ -155,6 +155,11 @@ class IncidentIT extends AbstractCommandTest {
         awaitShard(shard ->
                 Long.valueOf(0).equals(shard.pendingCount()) && Long.valueOf(0).equals(shard.unresolvedCount()));
         callProvider("PUT", "/v1/settings", "{\"max_page_size\": 1000}");
+        assertThat(runCommand(4, "audit", "--json").parseJson().get("findings"))
+                .map(finding -> finding.get("kind").asText() + " "
+                        + finding.get("idempotency_key").asText())
+                .containsExactly("unpaid 7x-1", "unpaid 7x-2");
+        runCommand(0, "write-off", "7x-1", "7x-2", "--reason=paid by check", "--yes");
         assertThat(runCommand(0, "audit").output()).contains("Balanced: 2,518 payouts, 2,515 receipts");
         assertThat(runCommand(0, "actions").output()).contains("sign_off", "reviewed", "7x-0 as cancelled (case 1)");
     }

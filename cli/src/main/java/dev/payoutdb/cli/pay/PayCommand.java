@@ -173,6 +173,11 @@ public final class PayCommand extends ClientCommand {
                             progress)
                     .sendPayroll(payroll, batchSize, concurrency);
         }
+        checkState(
+                results.countRows() == payroll.getRowCount(),
+                "%s of %s rows have a result",
+                results.countRows(),
+                payroll.getRowCount());
         if (waits && problems.getCount() == 0) {
             return awaitSettlement(payroll, problems, results, clientOptions.setRetryTimeout(getRetryTimeout()));
         }

@@ -108,6 +108,13 @@ final class RowResults {
         return totalsByName;
     }
 
+    synchronized long countRows() {
+        return totals.values().stream()
+                .flatMap(sums -> sums.values().stream())
+                .mapToLong(Sum::getCount)
+                .sum();
+    }
+
     synchronized Map<Remark, Long> getRemarkCounts() {
         return remarkCounts;
     }
