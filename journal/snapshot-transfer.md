@@ -41,3 +41,7 @@ all four damaged nodes repaired themselves, and all five ended with 10,000 of 10
 - The source took any fetch as the end of a load. A repairing node fetches during its load, so 19 of 691 seeds never finished a repair.
 - Catching damage everywhere, so that no node exits, was rejected. An exception in the middle of a primary's task leaves rows
   half changed, and requests that depend on them. Only a node that already repairs, and so serves nothing, catches it.
+- A damaged primary's switchover waited for a standby that needed a snapshot of the damaged rows. It now chooses a follower that
+  can catch up from the log, or else lets the most advanced one copy the gap from the witnesses.
+- A repair replaced a log that held the last bodies of unresolved payouts, in 1 of 2,000 seeds. If the snapshot has unresolved
+  payouts and lies beyond the log, the node now waits until the primary has searched it.

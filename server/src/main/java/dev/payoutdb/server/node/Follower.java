@@ -23,6 +23,7 @@ final class Follower implements NodeRole {
     private final Scope scope;
     private final BooleanSupplier isBehindEvidence;
     private final LogFetcher fetcher;
+    private final SnapshotLoader snapshotLoader;
     private PrimaryAnnouncement announcement = PrimaryAnnouncement.getDefaultInstance();
     private String primary = "";
     private long lastHeartbeatAtMs = ShardContext.NEVER_MS;
@@ -38,6 +39,7 @@ final class Follower implements NodeRole {
                 scope,
                 snapshotLoader,
                 () -> snapshotLoader.findSource().or(this::selectSource));
+        this.snapshotLoader = snapshotLoader;
         scope.onClose(snapshotLoader::cancel);
         scope.onClose(context.stateMachine()::endRepair);
     }
@@ -109,7 +111,7 @@ final class Follower implements NodeRole {
 
     /** A node with a damaged state stays silent, so that it is not the standby and its position permits no trimming. */
     private void sendReport() {
-        if (context.stateMachine().isRepairing()) {
+        if (context.stateMachine().isRepairing() && !snapshotLoader.awaitsBodySearch()) {
             return;
         }
         FollowerReport report = FollowerReport.newBuilder()

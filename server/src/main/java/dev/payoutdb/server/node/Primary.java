@@ -41,11 +41,13 @@ import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WritePacer;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -166,27 +168,36 @@ final class Primary implements NodeRole, WitnessRetention {
         return active;
     }
 
-    /** Offers this role to the standby, with {@code reason} as the attribution. */
+    /** Offers this role to a follower, with {@code reason} as the attribution. */
     void switchOver(String reason) {
         Attribution attribution = Attribution.newBuilder()
                 .setActor(context.getName())
                 .setReason(reason)
                 .build();
-        String standby = followers.getStandby();
-        if (followers.isReachable(standby)
-                && followers.getReport(standby).getDurable().getPosition()
-                        < context.getLog().getBase().getPosition()) {
+        long basePosition = context.getLog().getBase().getPosition();
+        ToLongFunction<String> getPosition = node ->
+                Math.min(basePosition, followers.getReport(node).getDurable().getPosition());
+        // The first successor that can catch up from the log, or else the most advanced one.
+        String target = context.getSuccessors(context.getName()).stream()
+                .filter(followers::isReachable)
+                .max(Comparator.comparingLong(getPosition))
+                .orElse("");
+        if (!target.isEmpty() && getPosition.applyAsLong(target) < basePosition) {
             // It needs a snapshot, which a damaged state cannot give. As a candidate, it copies the gap from the
             // witnesses.
             context.send(
-                    standby,
+                    target,
                     context.createMessage()
                             .setSwitchoverOffer(SwitchoverOffer.newBuilder()
                                     .setEpoch(getEpoch())
                                     .setAttribution(attribution)));
         } else {
             switchover.begin(
-                    PromotionRequest.newBuilder().setAttribution(attribution).build(), (_, _) -> {});
+                    PromotionRequest.newBuilder()
+                            .setTarget(target)
+                            .setAttribution(attribution)
+                            .build(),
+                    (_, _) -> {});
         }
     }
 

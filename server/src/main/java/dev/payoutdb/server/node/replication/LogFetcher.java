@@ -104,7 +104,7 @@ public final class LogFetcher {
             if (isLatest && reply.getResult() == FetchReply.Result.DIVERGED) {
                 snapshotLoader.archiveDivergedData();
             } else if (isLatest) {
-                snapshotLoader.load(source);
+                snapshotLoader.loadAfterBodySearch(source);
             }
             return;
         }

@@ -107,8 +107,9 @@ public final class NodeLogRepair {
     private void finishAttempt(boolean allAnswered) {
         running = false;
         failedAttemptCount++;
+        // A node that has lost its state loads a snapshot only after its start.
         if (log.hasDamage()
-                && !context.getState().isReloading()
+                && (startNode != null || !context.getState().isReloading())
                 && (allAnswered || failedAttemptCount >= MAX_ATTEMPTS)) {
             findUnappliedDamage().ifPresent(this::truncateBefore);
             log.findDamage(0).ifPresent(range -> trimPosition = range.endPosition());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -29,6 +30,8 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
 
     private @Nullable SnapshotTransfer transfer;
     private boolean installing;
+    private boolean awaitsBodySearch;
+    private boolean searchedForBodies;
 
     /** An earlier process may have left staged rows. */
     private boolean mayHaveStagedRows = true;
@@ -79,6 +82,17 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
         }
     }
 
+    /** Returns whether a repair waits until the primary has searched this node's log, which the snapshot would replace. */
+    public boolean awaitsBodySearch() {
+        return awaitsBodySearch;
+    }
+
+    /** As {@link #load}, at the request of a primary that has searched this node for bodies. */
+    void loadAfterBodySearch(String primary) {
+        searchedForBodies = true;
+        load(primary);
+    }
+
     /** Starts a transfer from {@code source}, unless one is running. */
     void load(String source) {
         if (transfer == null) {
@@ -112,7 +126,16 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     }
 
     @Override
-    public void onComplete(LogPoint applied) {
+    public void onComplete(StateHeader header) {
+        LogPoint applied = header.getApplied();
+        awaitsBodySearch = header.getUnresolvedCount() > 0
+                && !searchedForBodies
+                && !isInLog(applied)
+                && !context.getState().isReloading();
+        if (awaitsBodySearch) {
+            onFailed("it has unresolved payouts, and the primary has not searched this node's log for their bodies");
+            return;
+        }
         if (!canInstall(applied)) {
             onFailed("this node has passed position=" + applied.getPosition());
             return;
@@ -142,6 +165,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     private void installStaged(boolean archive) {
         storeTasks.addTask(() -> store.installStaged(archive), () -> {
             installing = false;
+            searchedForBodies = false;
             mayHaveStagedRows = false;
             context.stateMachine().finishReload();
         });

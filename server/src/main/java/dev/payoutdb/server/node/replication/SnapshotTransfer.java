@@ -41,7 +41,7 @@ final class SnapshotTransfer {
         /** Returns whether a snapshot that ends at {@code applied} may replace this node's state. */
         boolean canInstall(LogPoint applied);
 
-        void onComplete(LogPoint applied);
+        void onComplete(StateHeader header);
 
         void onFailed(String reason);
     }
@@ -207,7 +207,7 @@ final class SnapshotTransfer {
     /** The header completes the copy. Asking for a further page would fail if the source died now. */
     private void continueAt(ByteString key) {
         if (ShardState.isAfterHeaderKey(key)) {
-            listener.onComplete(header.getApplied());
+            listener.onComplete(header);
         } else {
             requestPage(key);
         }
