@@ -59,6 +59,18 @@ class DocumentationIT {
                         "Verified backup", "restore (INCOMPLETE)", "8 rows: 0 new, 8 replayed", "Balanced: 16 payouts");
     }
 
+    @Test
+    void runsPayrollDay() throws Exception {
+        assertThat(runPages("docs/pay-runs.md"))
+                .contains(
+                        "8 payouts are cancelled. It was too late for 0.",
+                        "returned with code R02",
+                        "Pay run january is fully paid.",
+                        "Balanced")
+                .containsPattern("bonus +8");
+        assertThat(Files.readAllLines(directory.resolve("changes.jsonl"))).hasSize(25);
+    }
+
     private String runPages(String... pages) throws Exception {
         StringBuilder blocks = new StringBuilder();
         for (String page : pages) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** A payroll client: it submits and cancels pay runs, follows the change feed, and reissues the declined payouts that it finds there. */
+/** A payroll client: it submits and cancels pay runs, follows the change feed, and reissues the declined payouts that it finds there. The bank returns some paid ones. */
 public final class PayRunWorkload {
     private static final long MAX_INTERVAL_MS = 300;
     private static final long MAX_CANCELLATION_DELAY_MS = 400;
@@ -90,7 +90,9 @@ public final class PayRunWorkload {
         if (payout.getEvidence().getPayRunId().isEmpty()) {
             return;
         }
-        if (payout.getState() == PayoutState.DECLINED
+        if (payout.getState() == PayoutState.PAID && random.drawChance(0.1)) {
+            cluster.getBank().returnPayout(payout.getEvidence().getIdempotencyKey(), "R02");
+        } else if (payout.getState() == PayoutState.DECLINED
                 && Reissues.findRefusal(payout).isEmpty()) {
             cluster.getWorld().trace().countPath("client.reissue");
             createSession().writePayouts(List.of(Reissues.createRequest(payout)), _ -> {});

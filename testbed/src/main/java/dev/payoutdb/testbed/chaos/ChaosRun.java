@@ -12,6 +12,7 @@ import dev.payoutdb.testbed.history.ClusterEndpoints;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.HistoryChecker;
 import dev.payoutdb.testbed.history.KeySpace;
+import dev.payoutdb.testbed.history.PayRunRecorder;
 import dev.payoutdb.testbed.history.Verdict;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.LoadGenerator;
@@ -71,9 +72,10 @@ public final class ChaosRun {
     public ChaosReport run() throws IOException {
         api.updateProviderSettings(Map.of("decline_probability", 0.02));
         try (LoadGenerator generator = new LoadGenerator(
-                endpoints,
-                new History(new KeySpace(options.seed(), 0, options.hasLargePayouts())),
-                LoadGenerator.Options.DEFAULT)) {
+                        endpoints,
+                        new History(new KeySpace(options.seed(), 0, options.hasLargePayouts())),
+                        LoadGenerator.Options.DEFAULT);
+                PayRunRecorder payRuns = new PayRunRecorder(endpoints)) {
             Load load = generator.start(createProfile(generator.getShardMap().shardCount()));
             try {
                 injectFaults(generator);
@@ -87,7 +89,9 @@ public final class ChaosRun {
                     rows.merge(episode.fault(), new ChaosReport.Row(1, 0, 0, 0, 0, 0), ChaosReport.Row::add));
             Verdict verdict = null;
             try {
-                verdict = new HistoryChecker(api).check(generator.getHistory());
+                payRuns.stopTraffic();
+                log.accept("Checking " + payRuns.describeTraffic());
+                verdict = payRuns.extendVerdict(new HistoryChecker(api).check(generator.getHistory()));
                 countLedgers(rows);
                 countUncertainPayouts(rows);
             } catch (UncheckedIOException | CompletionException e) {

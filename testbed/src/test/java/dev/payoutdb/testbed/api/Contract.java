@@ -36,13 +36,13 @@ final class Contract {
 
     record Operation(String id, String method, String path, JsonNode definition) {
         boolean isForClients() {
-            return List.of("payouts", "accounts")
+            return List.of("payouts", "pay-runs", "accounts")
                             .contains(definition.at("/tags/0").asText())
                     || id.equals("getCredential");
         }
 
         boolean isWrite() {
-            return method.equals("POST") && !id.equals("lookUpPayouts");
+            return method.equals("POST") && !id.startsWith("lookUp");
         }
 
         String fillPath(String parameter) {

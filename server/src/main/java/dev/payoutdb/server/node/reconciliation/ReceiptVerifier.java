@@ -238,7 +238,8 @@ final class ReceiptVerifier {
 
     /** A forced failover may have lost the payout that {@code request} replaces, or only its cancellation. */
     private void withholdReplacedPayout(PayoutRequest request, Receipt receipt) {
-        if (request.getReplaces().isEmpty()) {
+        // An original with a receipt of its own is never sent again, as when the bank declined or returned it.
+        if (request.getReplaces().isEmpty() || unappliedReceiptIds.containsKey(request.getReplaces())) {
             return;
         }
         StoredPayoutOrBuilder original = state.findPayoutView(request.getReplaces());

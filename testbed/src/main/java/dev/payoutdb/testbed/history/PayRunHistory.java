@@ -1,0 +1,60 @@
+package dev.payoutdb.testbed.history;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What a payroll client sent and was told, and the check of that against the final payouts and the provider's receipts. */
+final class PayRunHistory {
+    /** The keys of each pay run whose submission was acknowledged. */
+    final Map<String, List<String>> keysByRun = new LinkedHashMap<>();
+
+    /** The keys whose cancellation was acknowledged, or that were first submitted after their run's was. */
+    final Set<String> cancelledKeys = new HashSet<>();
+
+    /** The state that the change feed last showed for each key. */
+    final Map<String, String> feedStates = new HashMap<>();
+
+    /**
+     * One pay run after the faults.
+     *
+     * @param states the state of each payout in the run's list
+     * @param summedCounts the counts by state in the run's summary
+     * @param arrivedKeys the keys for which the provider has a receipt
+     */
+    record FinalRun(Map<String, String> states, Map<String, Long> summedCounts, Set<String> arrivedKeys) {}
+
+    void checkRun(String payRunId, FinalRun run, Violations violations) {
+        List<String> keys = keysByRun.getOrDefault(payRunId, List.of());
+        if (!run.states().keySet().equals(Set.copyOf(keys))) {
+            violations.add(
+                    Promise.API,
+                    "a pay run does not list exactly its payouts",
+                    payRunId + ": " + run.states().keySet());
+        }
+        Map<String, Long> listedCounts =
+                run.states().values().stream().collect(Collectors.groupingBy(state -> state, Collectors.counting()));
+        if (!listedCounts.equals(run.summedCounts())) {
+            violations.add(
+                    Promise.API,
+                    "a pay run's totals differ from its payouts",
+                    "%s: %s, listed %s".formatted(payRunId, run.summedCounts(), listedCounts));
+        }
+        run.states().forEach((key, state) -> {
+            boolean isCancelled = state.equals("cancelled");
+            if (isCancelled ? run.arrivedKeys().contains(key) : cancelledKeys.contains(key)) {
+                violations.add(Promise.API, "a cancellation did not hold", "%s has state=%s".formatted(key, state));
+            }
+            if (!state.equals(feedStates.get(key))) {
+                violations.add(
+                        Promise.API,
+                        "the change feed missed a change",
+                        "%s has state=%s, and the feed showed %s".formatted(key, state, feedStates.get(key)));
+            }
+        });
+    }
+}
