@@ -90,6 +90,15 @@ One shard, one run each, at a load average of about 50 on 32 cores:
 | 12 equal concurrent resumes | 12 got 200, and 12 were recorded |
 | East isolated | Its router showed `unavailable` and null in 5 of 5 replies |
 
-## Limit
+## The clocks are removed
 
-A request without `expected_version` that is delayed before a router reads it cannot be told from a new one.
+A request without `expected_version` that is delayed before a router reads it cannot be told from a new one. Release 0.3.0 stated that
+as a limit. But it is exactly what a client's retry is: pause, resume, pause, and the first resume again sent 100 held payouts.
+
+Release 0.4.0 requires the version, and deletes the arrival times, the 200 ms commit wait, each node's observer of pauses and the
+coordinators' ages. The price is the case in the first row of the table above: if a partition holds the SDK's read of the version,
+it reads the later pause, and lifts that. A caller that has the pause's version passes it instead, as the console does.
+
+A pause again carries the position that its router has just read, so that a duplicate of its message undoes no resume. I first let the
+router repeat every pause that a resume overtook. `keepsTheOutboxOpenWhenAnEarlierPauseArrivesLate` then failed on all three seeds,
+because a message that was a second late came back as a new one. The router now repeats a pause only if it was refused within 500 ms.

@@ -1,0 +1,52 @@
+# Pay runs, manifests and the change feed
+
+## The manifest
+
+A spreadsheet turned the account `00417` into `417`, and a second run of the file paid that worker again. The check must name the new
+rows, accept a subset, handle 2 million rows, and survive two concurrent files and a crash. These options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| One digest of the keys | Constant size, and a compare-and-set settles a race. But after a crash it cannot tell an unsent row from a rewritten one, so it would name both, and the operator would pass `--add-rows`. |
+| All keys on the run's own shard | One shard takes every key of a large run. |
+| Claim the keys in advance | No new table. But a claim binds a key to an account for good, also if the file is then corrected. |
+| The digest on the run's own shard, and each key on its claim shard | Chosen. The digest is committed first, so an interrupted upload is recognized and completed. |
+
+Runs of release 0.3.0 have no manifest, and a restore can lose one. Looking up the file's keys is not enough, because every ID may be rewritten, as
+in a file of one row. Derived keys begin with the run's ID, and claims are sorted by key, so the shards count that prefix. Refusing every such
+run would stop the ordinary re-run after a restore. The exact rule is that a rewritten row that was paid leaves a used key which the file lacks. So
+a file that has every used key is accepted.
+
+This conflicts with paying while a shard is down, since that shard may have the only evidence. A cluster that was never upgraded, restored or
+forced has lost no manifest, and goes on. Any other waits.
+
+The server does not check submissions against the manifest. A key's claim and its payout are on different shards, and a client that
+adds payouts to a run one at a time has no file.
+
+## Sums and lists
+
+Each shard has one row for each run, with its totals, so a sum is one request to each primary. A list needs an index. The run's first and last
+positions would be free, but a replacement three days later makes that range the whole log. So a run has pages of 128 keys. The last page is
+inside the run's row, and a small run costs one row on each shard.
+
+## Cancelling a run
+
+One record sets the run's flag, which the admission to a batch, the release from one, and every new payout check. That record alone is the
+safety rule. Showing a pending row as cancelled because of the flag would let a lagging follower answer `pending` to a newer token, so a sweep
+then changes the rows, 1,000 to a record. One record for all would stop the event loop. No new primary resumes a sweep: the client has no
+acknowledgement and repeats the request, and a batch cancels whatever is left.
+
+An unknown ID gets 404, although cancelling a run before its first payout would be useful. A mistyped ID would otherwise report a stopped run.
+
+## The change feed
+
+| Option | Verdict |
+|---|---|
+| Read the log | It is trimmed, and its records do not have the resulting state. |
+| One index row for each payout, moved at each change | A write and a tombstone for each payout |
+| A counter as the cursor | Nodes that converted their state at different positions would count differently. |
+| Pages of keys under (position, number in the record), merged with the existing index of creations | Chosen. A settlement costs 1/128 of a row. A reader skips an entry that the payout's row has superseded. |
+
+I assumed that after a forced failover a cursor only had to return to where the logs diverge. The simulation reported `change-missed` in 2 of 200
+seeds. The reader had seen a replacement that the failover lost, and no record said that the original was owed again. A discarded cursor now
+returns to the oldest payout that is owed.

@@ -1,0 +1,33 @@
+# The bank's result, an operator's record, and what is owed
+
+Release 0.3.0 had one `state` for both the bank's result and an operator's resolution. A receipt with another amount was a ledger's
+contradiction and nothing else, so its payout looked like any uncertain one, and was cancelled and paid again. A late receipt set a flag
+that no filter found. And once a declined payout permits a replacement, an operator's `declined` followed by a `paid` receipt would pay twice.
+
+## Where the bank's result goes
+
+| Option | Verdict |
+|---|---|
+| A new field for the bank's result, while `state` keeps the operator's | Every total by state stays wrong: a run would be fully paid with a payout that the bank declined. Every stored row needs the field. |
+| `state` follows the receipt, and the operator's state moves to its own field | Chosen. Only resolved rows change, and their recorded state is in the action log. It ends the promise that `paid` never turns back, which returns end anyway. |
+
+A mismatched receipt is attached in the record that closes its batch. If the later lookup attached it, a cancellation would fit in between.
+
+An alarm that cannot end gets ignored, so an operator can settle a conflict. That alone does not permit a replacement: it takes the bank's
+return, or an explicit statement that the receipt moved no money. For the same reason a failed payout can be written off, and a payout that
+was cancelled on request is not owed.
+
+A decline that only an operator recorded permits no replacement. The operator can resolve it again as `cancelled`, which is the same
+statement by the bank that a replacement has always needed.
+
+## The reissue's key
+
+`KEY:retry` would be readable, but a key may already have 255 characters, some banks keep only 35, and the suffix collides with a pay run's
+split keys. So it is `reissue-` and 104 bits of the key's SHA-256, 34 characters in all. `replaces` has the readable link.
+
+## Migrating at different positions
+
+Nodes convert their state at different log positions, and apply the rest of the old log with the new code. So an old record must give
+each row the version that 0.3.0 gave it, or a resolution's `expected_version` would match on some nodes only. That ruled out a new version
+for a replacement whose original turns out to be paid. I first changed that field without a version on all rows, and the simulation
+reported `version-reused` in 1 of 200 seeds. Only rows from before the upgrade are now changed that way.
