@@ -140,6 +140,17 @@ final class PayoutAudit {
                     "invalid-receipt-ignored",
                     "%s",
                     payout);
+        } else if (cluster.getBank().isReceiptInvalid(key)
+                && cluster.getBank().isReturned(key)
+                && !payout.hasBankReturn()) {
+            // The return is unreadable too. It must show on its payout, unless even its key is unreadable.
+            verify(
+                    payout.getState() == PayoutState.PAID
+                            && payout.getReceiptId().equals(receipt.getReceiptId())
+                            && (payout.getConflictOpen() || cluster.getBank().isKeyUnreadable(key)),
+                    "invalid-return-ignored",
+                    "%s",
+                    payout);
         } else if (receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
             verify(
                     payout.getState()
