@@ -68,7 +68,7 @@ class DeploymentSecretsTest {
                         .getPublicKey());
         assertThat(new CredentialFile(locateSecrets("added").getCredentialFile()).read())
                 .extracting(Credential::name)
-                .containsExactly("auditor", "operator");
+                .containsExactlyInAnyOrder("auditor", "operator", "backup");
     }
 
     @Test

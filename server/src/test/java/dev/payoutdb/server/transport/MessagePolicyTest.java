@@ -31,7 +31,7 @@ class MessagePolicyTest {
             witness_append | witness-east | node-1-0 node-1-1
             chunk_read     | witness-east | node-1-0 node-1-1 witness-east witness-west witness-central
             fetch          | node-1-0     | node-1-0 node-1-1
-            snapshot_read  | node-1-0     | node-1-0 node-1-1
+            snapshot_read  | node-1-0     | node-1-0 node-1-1 router
             claim_scan     | node-1-0     | node-0-0 node-0-1 node-1-0 node-1-1
             write_request  | node-1-0     | router
             claim_request  | node-1-0     | router

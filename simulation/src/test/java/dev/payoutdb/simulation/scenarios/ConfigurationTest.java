@@ -190,6 +190,8 @@ class ConfigurationTest extends ForcedScenario {
         central.restoreDisk(oldDisk);
         central.start();
         west.start();
+        // A starting witness makes the quorum write, after which ZooKeeper discards the newer log of east.
+        restart(getWitness(Site.WEST));
         cluster.runFor(OBSERVATION_MS);
         east.start();
         cluster.runFor(OBSERVATION_MS);
