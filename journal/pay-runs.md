@@ -50,3 +50,7 @@ An unknown ID gets 404, although cancelling a run before its first payout would 
 I assumed that after a forced failover a cursor only had to return to where the logs diverge. The simulation reported `change-missed` in 2 of 200
 seeds. The reader had seen a replacement that the failover lost, and no record said that the original was owed again. A discarded cursor now
 returns to the oldest payout that is owed.
+
+That was not enough: 2 of 20,000 seeds never showed a payout at all. The reader had skipped its creation because a later change superseded
+it, and the failover lost that change, although the cursor itself was still valid. So every cursor from before a forced failover goes back, and
+only a change of an owed payout supersedes entries.

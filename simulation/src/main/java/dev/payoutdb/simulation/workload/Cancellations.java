@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.CommittedRecord;
 import dev.payoutdb.simulation.history.PayoutModel;
+import dev.payoutdb.simulation.history.ShardHistory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
@@ -34,11 +35,13 @@ public final class Cancellations {
     /** A key or a pay run's ID, on one shard. */
     private record Subject(int shard, String name) {}
 
+    private record Acknowledgement(LogPoint point, long receivedAtNanos) {}
+
     private final SimulatedCluster cluster;
     private final Operator operator;
     private final Set<String> requestedNames = new HashSet<>();
-    private final Map<Subject, LogPoint> cancelledPayouts = new HashMap<>();
-    private final Map<Subject, LogPoint> cancelledRuns = new HashMap<>();
+    private final Map<Subject, Acknowledgement> cancelledPayouts = new HashMap<>();
+    private final Map<Subject, Acknowledgement> cancelledRuns = new HashMap<>();
 
     public Cancellations(SimulatedCluster cluster, Operator operator) {
         this.cluster = cluster;
@@ -61,7 +64,7 @@ public final class Cancellations {
                     : reply.getActionResults(0).getCode();
             if (code == AdminResult.Code.OK) {
                 verify(cluster.getBank().findReceipt(key) == null, "paid-payout-cancelled", "key=%s", key);
-                cancelledPayouts.put(new Subject(shard, key), reply.getApplied());
+                cancelledPayouts.put(new Subject(shard, key), createAcknowledgement(reply));
             }
             cluster.getWorld().trace().countPath("client.cancel." + code.name().toLowerCase(Locale.ROOT));
             onResult.accept(code);
@@ -76,7 +79,7 @@ public final class Cancellations {
         operator.sendToPrimary(shard, AdminRequest.newBuilder().setPayRun(request), result -> {
             Optional<AdminReply> reply = Results.findValue(result).filter(AdminReply::hasPayRun);
             reply.ifPresent(acknowledged -> {
-                cancelledRuns.putIfAbsent(new Subject(shard, payRunId), acknowledged.getApplied());
+                cancelledRuns.putIfAbsent(new Subject(shard, payRunId), createAcknowledgement(acknowledged));
                 cluster.getWorld().trace().countPath("client.cancel-pay-run.ok");
             });
             onResult.accept(reply.map(acknowledged -> acknowledged.getPayRun().getPayRun()));
@@ -123,10 +126,19 @@ public final class Cancellations {
         }
     }
 
-    /** A forced failover may lose a cancellation. */
-    private Optional<LogPoint> findSurvivingPoint(Map<Subject, LogPoint> points, int shard, String name) {
+    private Acknowledgement createAcknowledgement(AdminReply reply) {
+        return new Acknowledgement(
+                reply.getApplied(), cluster.getWorld().scheduler().getNowNanos());
+    }
+
+    /** A forced failover or a restore may lose a cancellation, and a restore may then use its log point again. */
+    private Optional<LogPoint> findSurvivingPoint(Map<Subject, Acknowledgement> points, int shard, String name) {
+        ShardHistory history = cluster.getMonitor().getHistory(shard);
         return Optional.ofNullable(points.get(new Subject(shard, name)))
-                .filter(point -> !cluster.getMonitor().getHistory(shard).isDiscarded(point));
+                .filter(received -> history.isCommitted(received.point())
+                        && history.findPositionAt(received.receivedAtNanos())
+                                >= received.point().getPosition())
+                .map(Acknowledgement::point);
     }
 
     private int getShard(String accountId) {

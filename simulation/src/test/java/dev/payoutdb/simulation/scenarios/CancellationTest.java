@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -157,6 +158,26 @@ class CancellationTest extends ForcedScenario {
         forceFailover();
         confirmAndSignOff();
         feed.verifyComplete(List.of(awaitState(request.getIdempotencyKey(), PayoutState.PAID)));
+    }
+
+    @SeededTest
+    void showsAPayoutWhoseEntryWasSkippedForALostChange(long seed) {
+        startWithOneRegion(seed, 1);
+        ChangeFeedReader feed = new ChangeFeedReader(cluster, operator, 0);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        PayoutRequest skipped = submitPayout("");
+        writePayouts(2);
+        cluster.runFor(1_000);
+        stallReplication();
+        assertThat(cancelPayout(skipped)).isEqualTo(Code.OK);
+        assertThat(this.<Optional<AdminReply>>awaitResult(onPage -> feed.readPage(1, onPage)))
+                .isPresent();
+        loseEast();
+        forceFailover();
+        confirmAndSignOff();
+        feed.verifyComplete(List.of(awaitState(skipped.getIdempotencyKey(), PayoutState.PENDING)));
+        operator.setOutboxPaused(0, false);
     }
 
     private void disconnectBank() {

@@ -180,16 +180,18 @@ public final class AdminListings {
         // After an undeclared restore, the lost history may have used the same epoch.
         boolean isEpochLost = origin == null || origin.getSupersedingEpoch() != 0;
         long sharedPosition = isEpochLost ? 0 : state.getApplied().getPosition();
+        boolean mayHaveLostRecords = isEpochLost;
         for (Ledger ledger : state.getLedgers().getAll()) {
             if (ledger.getEpoch() > listing.getEpoch()) {
+                mayHaveLostRecords |= ledger.isForced();
                 sharedPosition = Math.min(sharedPosition, ledger.getEndPosition());
             } else if (isEpochLost && ledger.getSupersedingEpoch() == 0) {
                 // The lost epoch may have begun anywhere in the last epoch before it.
                 sharedPosition = ledger.getEndPosition();
             }
         }
-        if (listing.getAfterIndex() > ChangeIndex.getEndIndex(sharedPosition)) {
-            // A lost cancellation or replacement makes a payout owed again, and no record reports that.
+        if (mayHaveLostRecords) {
+            // A lost change makes a payout owed again, and the reader may have skipped its earlier entries.
             sharedPosition = Stream.of(state.scanPending(0, 1), state.scanAwaitingReceipt(0, 1), state.scanFailed(0, 1))
                     .flatMap(List::stream)
                     .mapToLong(oldest -> oldest.position() - 1)

@@ -32,16 +32,15 @@ public final class ChangeIndex {
         return position << ORDINAL_BITS | MAX_ORDINAL;
     }
 
-    void recordUpdate(StoredPayout.Builder payout, long position, boolean isOfFormatVersion1) {
+    /** With {@code supersedesEntries}, readers skip the payout's earlier entries. */
+    void recordUpdate(StoredPayout.Builder payout, long position, boolean supersedesEntries) {
         if (payout.getChangePosition() == position) {
             return;
         }
         lastIndex = Math.max(lastIndex, position << ORDINAL_BITS) + 1;
         checkState(lastIndex <= getEndIndex(position), "The record at position=%s changes too many payouts", position);
         updates.append(lastIndex, payout.getEvidence().getIdempotencyKey());
-        // Nodes migrated from format version 1 at different positions, so they have different entries for its payouts.
-        // No entry of such a payout supersedes another.
-        if (!isOfFormatVersion1) {
+        if (supersedesEntries) {
             payout.setChangePosition(position);
         }
     }

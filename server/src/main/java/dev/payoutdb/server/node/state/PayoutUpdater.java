@@ -53,7 +53,11 @@ final class PayoutUpdater {
         setVersion(payout, stamp);
         // A failover changes no payout's result, and must not pay for an entry for each payout of its gap.
         if (before.gapStatus() == payout.getGapStatus() && before.ledgerCount() == payout.getLedgersCount()) {
-            state.tables.changes.recordUpdate(payout, stamp.position(), state.ledgers.isOfFormatVersion1(payout));
+            // If a forced failover loses this change, readers return only to the payouts that are owed. And nodes
+            // migrated
+            // from format version 1 at different positions, so they have different entries for its payouts.
+            boolean supersedesEntries = before.isOwed() && !state.ledgers.isOfFormatVersion1(payout);
+            state.tables.changes.recordUpdate(payout, stamp.position(), supersedesEntries);
         }
 
         PayoutEvidence evidence = payout.getEvidence();

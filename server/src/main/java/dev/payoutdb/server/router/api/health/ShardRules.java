@@ -138,7 +138,7 @@ final class ShardRules {
                 Severity.INFO,
                 ShardRules::isClosed,
                 "Declined, returned or cancelled, and not replaced: ",
-                "Reissue each, or write it off.");
+                "Pay them again with payoutdb reissue, or close them with payoutdb write-off.");
     }
 
     private static boolean isClosed(Total total) {
@@ -167,8 +167,12 @@ final class ShardRules {
                 .collect(Collectors.joining(", ", "", count > MAX_NAMED_CONFLICTS ? " and others" : ""));
         String message = "The bank's receipts contradict %s, so a worker may be paid twice or wrongly: %s."
                 .formatted(OwedPayouts.formatCount(count), keys);
-        affected.forEach(shard -> addProblem(
-                shard, "receipt_conflict", message, "Settle each with the bank. See its receipt: payoutdb payout KEY"));
+        affected.forEach(
+                shard -> addProblem(
+                        shard,
+                        "receipt_conflict",
+                        message,
+                        "Ask the bank about each of payoutdb conflict list, and record its answer with payoutdb conflict settle."));
     }
 
     private void addProblem(ShardView shard, String code, String message, String remedy) {
