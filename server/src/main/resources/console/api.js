@@ -65,16 +65,27 @@ export function postJson(path, body, { isAction = true } = {}) {
 /** Posts each `{label, path, body}`. The error names every failed request, and says how many succeeded. */
 export async function postToEach(requests) {
   const results = await Promise.allSettled(requests.map(({ path, body }) => postJson(path, body)));
-  const failures = results.flatMap(({ reason }, index) => (reason ? [`${requests[index].label}: ${reason.message}`] : []));
-  if (failures.length === 0) return;
-  const doneCount = requests.length - failures.length;
-  throw new Error([...(doneCount > 0 ? [`${doneCount} of ${requests.length} succeeded.`] : []), ...failures].join('\n'));
+  const failed = requests
+    .map(({ label }, index) => ({ label, error: results[index].reason }))
+    .filter(({ error }) => error);
+  if (failed.length === 0) return;
+  const failures = [...Map.groupBy(failed, ({ error }) => error.message)].map(
+    ([message, group]) => `${group.map(({ label }) => label).join(', ')}: ${message}`,
+  );
+  const doneCount = requests.length - failed.length;
+  throw new Error(
+    [...(doneCount > 0 ? [`${doneCount} of ${requests.length} succeeded.`] : []), ...failures].join('\n'),
+  );
 }
 
 /** Posts `action` for each of `ledgers`, with the body `createBody(ledger)`. */
 export function postLedgerActions(ledgers, action, createBody) {
   return postToEach(
-    ledgers.map((ledger) => ({ label: ledger.id, path: `/v1/gap-ledgers/${ledger.id}/${action}`, body: createBody(ledger) })),
+    ledgers.map((ledger) => ({
+      label: ledger.id,
+      path: `/v1/gap-ledgers/${ledger.id}/${action}`,
+      body: createBody(ledger),
+    })),
   );
 }
 

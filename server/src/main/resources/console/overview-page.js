@@ -19,8 +19,15 @@ function formatSum(field) {
 }
 
 function createOwedTile({ count, totals }) {
-  const caption = count === null && totals.length > 0 ? 'At least, on the available shards:' : 'Accepted, and not yet paid';
-  return createTile('Owed', formatCount(count), count === null ? 'danger' : 'neutral', html('div', caption), createAmounts(totals));
+  const caption =
+    count === null && totals.length > 0 ? 'At least, on the available shards:' : 'Accepted, and not yet paid';
+  return createTile(
+    'Owed',
+    formatCount(count),
+    count === null ? 'danger' : 'neutral',
+    html('div', caption),
+    createAmounts(totals),
+  );
 }
 
 function createTiles() {
@@ -99,7 +106,11 @@ function createNode(node) {
     `span.node.${node.role}`,
     { title },
     node.name,
-    html('small', node.candidate ? 'candidate' : node.role, follows && html(`span.${lagClass}`, ` ${formatDuration(node.staleness_ms)}`)),
+    html(
+      'small',
+      node.candidate ? 'candidate' : node.role,
+      follows && html(`span.${lagClass}`, ` ${formatDuration(node.staleness_ms)}`),
+    ),
   );
 }
 
@@ -111,7 +122,7 @@ function createShardCard() {
       html('th', { scope: 'row' }, shard.shard),
       html('td', createBadge(shard.state), shard.outbox_paused && createBadge('outbox_paused')),
       html('td.number', shard.epoch),
-      sites.map((site) => html('td', shard.nodes.filter((node) => node.site === site).map(createNode))),
+      sites.map((site) => html('td.wrapped', shard.nodes.filter((node) => node.site === site).map(createNode))),
       html(
         'td',
         createSparkline(
@@ -121,7 +132,12 @@ function createShardCard() {
       ),
       html('td.number', formatCount(shard.payouts_at_risk)),
       html('td.number', formatCount(shard.pending_count)),
-      html('td.number', createPauseButton('Pause', [shard]), createResumeButton('Resume', [shard]), createSwitchoverButton(shard)),
+      html(
+        'td.number',
+        createPauseButton('Pause', [shard]),
+        createResumeButton('Resume', [shard]),
+        createSwitchoverButton(shard),
+      ),
     ),
   );
   return createCard(
@@ -134,6 +150,12 @@ function createShardCard() {
 export function mountOverviewPage(container) {
   return () => {
     if (!store.health) return updateChildren(container, createEmptyState('Loading…'));
-    updateChildren(container, createHealthNotices(), createTiles(), html('div.columns', createLagCard(), createReadRoutingCard()), createShardCard());
+    updateChildren(
+      container,
+      createHealthNotices(),
+      createTiles(),
+      html('div.columns', createLagCard(), createReadRoutingCard()),
+      createShardCard(),
+    );
   };
 }

@@ -95,8 +95,10 @@ export class PagedTable {
         html(
           'footer',
           html('span.muted', `Rows ${formatCount(start + 1)} to ${formatCount(end)}`, summary && ` of ${summary}`),
-          createMoveButton('Previous', start > 0, start - ROW_COUNT),
-          createMoveButton('Next', end < items.length, end),
+          items.length > ROW_COUNT && [
+            createMoveButton('Previous', start > 0, start - ROW_COUNT),
+            createMoveButton('Next', end < items.length, end),
+          ],
         ),
     );
   }

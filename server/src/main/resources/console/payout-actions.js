@@ -29,7 +29,7 @@ function openResolveDialog(payout, onChange) {
         ['', 'Choose…'],
         ['paid', 'Paid'],
         ['declined', 'Declined'],
-        ['cancelled', 'Never received, and will not be paid: cancel it'],
+        ['cancelled', 'Not received, never to be paid'],
       ]),
       isUnsent && createCheckbox('paid_elsewhere', 'true', 'The worker was paid outside payoutdb'),
       createConfirmationField(),

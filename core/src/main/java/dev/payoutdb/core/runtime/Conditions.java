@@ -1,5 +1,7 @@
 package dev.payoutdb.core.runtime;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Severity;
@@ -30,9 +32,18 @@ public final class Conditions {
         void reportConditions(Sink sink);
     }
 
+    /** Properties are large and nearly always equal, so processes exchange their hash instead. */
+    public record HashedProperties(Map<String, String> values, long hash) {
+        public static HashedProperties create(Map<String, String> values) {
+            Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+            new TreeMap<>(values).forEach((name, value) -> hasher.putUnencodedChars(name + '\0' + value + '\0'));
+            return new HashedProperties(Map.copyOf(values), hasher.hash().asLong());
+        }
+    }
+
     private final ConditionTable raised;
     private final List<Source> sources = new CopyOnWriteArrayList<>();
-    private volatile Map<String, String> properties = Map.of();
+    private volatile HashedProperties properties = HashedProperties.create(Map.of());
 
     public Conditions() {
         this(new ConditionTable());
@@ -66,10 +77,14 @@ public final class Conditions {
 
     /** Sets the values that must be equal in all processes. Routers name each process that differs from most others. */
     public void setProperties(Map<String, String> properties) {
-        this.properties = Map.copyOf(properties);
+        this.properties = HashedProperties.create(properties);
     }
 
     public Map<String, String> getProperties() {
+        return properties.values();
+    }
+
+    public HashedProperties getHashedProperties() {
         return properties;
     }
 

@@ -1,7 +1,5 @@
 package dev.payoutdb.server.health;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.proto.Envelope;
@@ -25,8 +23,6 @@ public final class HealthResponder implements Network.Receiver {
     private final Conditions conditions;
     private final String machineId;
     private final Map<String, RouterReport> routerReports = new TreeMap<>();
-    private Map<String, String> hashedProperties = Map.of();
-    private long propertiesHash;
 
     public HealthResponder(Network network, EventLoop loop, Conditions conditions, String machineId) {
         this.machineId = machineId;
@@ -46,30 +42,20 @@ public final class HealthResponder implements Network.Receiver {
     }
 
     private HealthReport.Builder answerQuery(String peer, HealthQuery query) {
-        updatePropertiesHash();
+        Conditions.HashedProperties properties = conditions.getHashedProperties();
         HealthReport.Builder report = HealthReport.newBuilder()
                 .addAllConditions(conditions.collect())
                 .setVersion(Release.VERSION)
                 .setWallTimeMs(loop.currentTimeMillis())
                 .setMachineId(machineId)
-                .setPropertiesHash(propertiesHash);
-        if (query.getKnownPropertiesHash() != propertiesHash) {
-            report.putAllProperties(hashedProperties);
+                .setPropertiesHash(properties.hash());
+        if (!query.getKnownPropertiesHashesList().contains(properties.hash())) {
+            report.putAllProperties(properties.values());
         }
         if (query.hasRouterReport()) {
             relayReports(peer.replaceFirst("#.*", ""), query.getRouterReport(), report);
         }
         return report;
-    }
-
-    private void updatePropertiesHash() {
-        Map<String, String> properties = conditions.getProperties();
-        if (!properties.equals(hashedProperties)) {
-            Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
-            new TreeMap<>(properties).forEach((name, value) -> hasher.putUnencodedChars(name + '\0' + value + '\0'));
-            hashedProperties = properties;
-            propertiesHash = hasher.hash().asLong();
-        }
     }
 
     private void relayReports(String askingRouter, HealthReport askingReport, HealthReport.Builder reply) {

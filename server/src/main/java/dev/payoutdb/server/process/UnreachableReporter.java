@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.HealthQuery;
 import dev.payoutdb.core.proto.HealthReport;
 import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.TopologyFields;
@@ -51,6 +52,7 @@ final class UnreachableReporter {
                 field -> field.startsWith(prefix) || field.startsWith(TopologyFields.formatPrefix("kind=router")));
         HealthReport.Builder report = HealthReport.newBuilder()
                 .setVersion(Release.VERSION)
+                .setPropertiesHash(Conditions.HashedProperties.create(addresses).hash())
                 .setWallTimeMs(environment.loop().currentTimeMillis())
                 .putAllProperties(addresses)
                 .addConditions(

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Release;
+import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.cluster.WitnessLayout;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
@@ -151,6 +152,34 @@ class HealthIT {
                         Map.of("reason", "Test", "expected_version", site.get("version")))
                 .expectStatus(200);
         awaitHealthyCluster();
+    }
+
+    @Test
+    void namesTheBankAndWhatIsOwedWhileItIsDownOrThrottles() {
+        api.cluster.kill(ClusterProcess.PROVIDER);
+        api.submit(List.of(createPayout("bank-down", "worker", 123_456)));
+        awaitBankProblem("pending");
+        api.cluster.start(ClusterProcess.PROVIDER);
+        awaitHealthyCluster();
+
+        api.configureProvider("throttle_probability", 1);
+        List<ObjectNode> throttled = List.of(createPayout("bank-throttles", "worker", 123_456));
+        api.submit(throttled);
+        // A refusal counts only after a lookup, which the bank throttles too.
+        awaitBankProblem("uncertain");
+        api.configureProvider("throttle_probability", 0);
+        api.awaitState(throttled, "paid");
+    }
+
+    private static void awaitBankProblem(String expectedState) {
+        awaitCluster().untilAsserted(() -> {
+            JsonNode health = api.auditor.getJson("/v1/health");
+            assertThat(health.get("conditions"))
+                    .anyMatch(condition -> condition.get("title").asText().startsWith("bank"));
+            assertThat(health.get("status").asText()).isEqualTo("critical");
+            assertThat(health.at("/owed/summary").asText())
+                    .isEqualTo("1 payout (1,234.56 USD): 1 " + expectedState + ".");
+        });
     }
 
     @CanIgnoreReturnValue

@@ -71,8 +71,14 @@ abstract class IncidentCases {
 
     private void changeOutboxes(String action) {
         for (int shard = 0; shard < ApiFixture.SHARD_COUNT; shard++) {
+            ObjectNode request = ContractClient.JSON.createObjectNode().put("reason", "Payroll review");
+            if (action.equals("resume")) {
+                request.set(
+                        "expected_version",
+                        api.auditor.getJson("/v1/shards/" + shard).get("pause_version"));
+            }
             api.operator
-                    .post("/v1/shards/" + shard + "/outbox/" + action, Map.of("reason", "Payroll review"))
+                    .post("/v1/shards/" + shard + "/outbox/" + action, request)
                     .expectStatus(200);
         }
     }

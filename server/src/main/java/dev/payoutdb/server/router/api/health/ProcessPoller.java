@@ -1,9 +1,12 @@
 package dev.payoutdb.server.router.api.health;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.HealthQuery;
 import dev.payoutdb.core.proto.HealthReport;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,10 @@ final class ProcessPoller {
 
         long reportedAtMs = Long.MIN_VALUE;
         boolean silent;
+
+        long getPropertiesHash() {
+            return report == null ? 0 : report.getPropertiesHash();
+        }
     }
 
     /** One query to every process. {@code pending} has those whose reply is still awaited. */
@@ -42,6 +50,7 @@ final class ProcessPoller {
     private final Environment environment;
     private final String apiUrl;
     private final Map<String, Peer> peers = new HashMap<>();
+    private final Map<Long, Map<String, String>> propertiesByHash = new HashMap<>();
     private @Nullable Round currentRound;
     private long nextRequestId;
 
@@ -57,9 +66,14 @@ final class ProcessPoller {
         currentRound = round;
         peers.keySet()
                 .removeIf(name -> environment.getTopology().findProcess(name).isEmpty());
+        propertiesByHash
+                .keySet()
+                .retainAll(peers.values().stream().map(Peer::getPropertiesHash).collect(Collectors.toSet()));
+        Conditions.HashedProperties properties = environment.conditions().getHashedProperties();
+        propertiesByHash.put(properties.hash(), properties.values());
         HealthReport ownReport = HealthReport.newBuilder()
                 .addAllConditions(environment.conditions().collect())
-                .putAllProperties(environment.conditions().getProperties())
+                .setPropertiesHash(properties.hash())
                 .setVersion(Release.VERSION)
                 .setWallTimeMs(environment.loop().currentTimeMillis())
                 .setApiUrl(apiUrl)
@@ -81,12 +95,15 @@ final class ProcessPoller {
     }
 
     private void sendQuery(ProcessSpec process, long requestId, HealthReport ownReport) {
-        HealthReport known = getPeer(process.name()).report;
-        HealthQuery.Builder query =
-                HealthQuery.newBuilder().setKnownPropertiesHash(known == null ? 0 : known.getPropertiesHash());
+        HealthQuery.Builder query = HealthQuery.newBuilder().addAllKnownPropertiesHashes(propertiesByHash.keySet());
         // Every site has these two kinds, and their number does not grow with the shards.
         if (process.kind() == ProcessKind.COORDINATOR || process.kind() == ProcessKind.GATEWAY) {
             query.setRouterReport(ownReport);
+            if (getPeer(process.name()).getPropertiesHash() != ownReport.getPropertiesHash()
+                    && !getPeer(process.name()).silent) {
+                query.getRouterReportBuilder()
+                        .putAllProperties(requireNonNull(propertiesByHash.get(ownReport.getPropertiesHash())));
+            }
         }
         environment
                 .network()
@@ -101,11 +118,7 @@ final class ProcessPoller {
     void receiveReport(String name, Envelope envelope) {
         long nowMs = environment.loop().monotonicMillis();
         HealthReport received = envelope.getHealthReport();
-        HealthReport known = getPeer(name).report;
-        HealthReport.Builder report = known != null && known.getPropertiesHash() == received.getPropertiesHash()
-                ? known.toBuilder().clearConditions().clearMachineId().mergeFrom(received)
-                : received.toBuilder();
-        storeReport(name, report.clearRelayed().build(), nowMs);
+        storeReport(name, received, nowMs);
         received.getRelayedList()
                 .forEach(relayed -> storeReport(relayed.getRouter(), relayed.getReport(), nowMs - relayed.getAgeMs()));
         Round round = currentRound;
@@ -113,7 +126,7 @@ final class ProcessPoller {
             round.pending().remove(name);
             // A process whose newest report is a relayed one cannot be reached, so the round does not wait for it.
             received.getRelayedList().stream()
-                    .filter(relayed -> relayed.getReport().equals(getPeer(relayed.getRouter()).report))
+                    .filter(relayed -> getPeer(relayed.getRouter()).reportedAtMs == nowMs - relayed.getAgeMs())
                     .forEach(relayed -> round.pending().remove(relayed.getRouter()));
             completeIfAnswered(round);
         }
@@ -122,7 +135,10 @@ final class ProcessPoller {
     private void storeReport(String name, HealthReport report, long reportedAtMs) {
         Peer peer = getPeer(name);
         if (reportedAtMs >= peer.reportedAtMs) {
-            peer.report = report;
+            if (report.getPropertiesCount() > 0) {
+                propertiesByHash.putIfAbsent(report.getPropertiesHash(), report.getPropertiesMap());
+            }
+            peer.report = report.toBuilder().clearProperties().clearRelayed().build();
             peer.reportedAtMs = reportedAtMs;
             peer.silent = false;
         }
@@ -143,7 +159,12 @@ final class ProcessPoller {
         Peer peer = getPeer(process.name());
         boolean current =
                 !peer.silent && peer.reportedAtMs >= environment.loop().monotonicMillis() - MAX_RELAYED_AGE_MS;
-        return new ProcessView(process, Optional.ofNullable(current ? peer.report : null));
+        return current
+                ? new ProcessView(
+                        process,
+                        Optional.ofNullable(peer.report),
+                        propertiesByHash.getOrDefault(peer.getPropertiesHash(), Map.of()))
+                : new ProcessView(process, Optional.empty(), Map.of());
     }
 
     private Peer getPeer(String name) {

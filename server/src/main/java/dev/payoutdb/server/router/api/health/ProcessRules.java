@@ -104,9 +104,16 @@ final class ProcessRules {
                         "process_unreachable",
                         Severity.WARNING,
                         view.getName(),
-                        "Unreachable %s."
-                                .formatted(JsonValues.getLabel(view.process().kind())),
+                        describeUnreachable(view.process()),
                         "Check its machine, its network and its log, and restart or replace it."));
+    }
+
+    private String describeUnreachable(ProcessSpec process) {
+        return processes.stream()
+                        .anyMatch(view ->
+                                view.isReachable() && view.process().site().equals(process.site()))
+                ? "Unreachable %s.".formatted(JsonValues.getLabel(process.kind()))
+                : "Unreachable: all of site %s.".formatted(process.site());
     }
 
     private List<ProcessView> listProcesses(ProcessKind kind) {

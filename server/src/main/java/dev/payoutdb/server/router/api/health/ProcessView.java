@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.HealthReport;
 import dev.payoutdb.core.topology.ProcessSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -11,7 +12,7 @@ import java.util.Optional;
  *
  * @param report empty if the process does not answer
  */
-record ProcessView(ProcessSpec process, Optional<HealthReport> report) {
+record ProcessView(ProcessSpec process, Optional<HealthReport> report, Map<String, String> properties) {
     String getName() {
         return process.name();
     }

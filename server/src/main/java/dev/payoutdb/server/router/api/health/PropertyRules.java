@@ -1,14 +1,12 @@
 package dev.payoutdb.server.router.api.health;
 
 import com.google.common.collect.Iterables;
-import dev.payoutdb.core.proto.HealthReport;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,22 +22,20 @@ final class PropertyRules {
 
     static void checkAgreement(List<ProcessView> processes, Conditions.Sink sink) {
         Map<String, List<String>> namesByVersion = new TreeMap<>();
-        // Equal properties are compared once. A router's report has no hash, and so forms a group of its own.
-        Map<String, List<ProcessView>> groups = new LinkedHashMap<>();
+        Map<Long, Map<String, String>> propertiesByHash = new HashMap<>();
         for (ProcessView view : processes) {
             view.report().ifPresent(report -> {
                 namesByVersion
                         .computeIfAbsent(report.getVersion(), _ -> new ArrayList<>())
                         .add(view.getName());
-                String groupKey = report.getPropertiesHash() == 0 ? view.getName() : "#" + report.getPropertiesHash();
-                groups.computeIfAbsent(groupKey, _ -> new ArrayList<>()).add(view);
+                propertiesByHash.put(report.getPropertiesHash(), view.properties());
             });
         }
         addMinorities("version_differs", "version", namesByVersion, "Finish the upgrade.", sink);
-        for (String field : Iterables.limit(findDifferingFields(groups.values()), MAX_REPORTED_FIELDS)) {
+        for (String field : Iterables.limit(findDifferingFields(propertiesByHash.values()), MAX_REPORTED_FIELDS)) {
             Map<String, List<String>> namesByValue = new TreeMap<>();
             for (ProcessView view : processes) {
-                String value = getProperties(view).get(field);
+                String value = view.properties().get(field);
                 if (value != null) {
                     namesByValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(view.getName());
                 }
@@ -49,21 +45,17 @@ final class PropertyRules {
         }
     }
 
-    private static Set<String> findDifferingFields(Collection<List<ProcessView>> groups) {
+    private static Set<String> findDifferingFields(Collection<Map<String, String>> variants) {
         Map<String, String> firstValues = new HashMap<>();
         Set<String> fields = new TreeSet<>();
-        for (List<ProcessView> group : groups) {
-            getProperties(group.getFirst()).forEach((field, value) -> {
+        for (Map<String, String> properties : variants) {
+            properties.forEach((field, value) -> {
                 if (!firstValues.computeIfAbsent(field, _ -> value).equals(value)) {
                     fields.add(field);
                 }
             });
         }
         return fields;
-    }
-
-    private static Map<String, String> getProperties(ProcessView view) {
-        return view.report().map(HealthReport::getPropertiesMap).orElse(Map.of());
     }
 
     /** Reports each value for which another is at least as common, so a tie names both sides. */

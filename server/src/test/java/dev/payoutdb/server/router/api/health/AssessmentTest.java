@@ -239,7 +239,9 @@ class AssessmentTest {
         List<ProcessView> views = processes.values().stream()
                 .map(process -> new ProcessView(
                         process,
-                        Optional.ofNullable(reports.get(process.name())).map(HealthReport.Builder::build)))
+                        Optional.ofNullable(reports.get(process.name())).map(HealthReport.Builder::build),
+                        reports.getOrDefault(process.name(), HealthReport.newBuilder())
+                                .getPropertiesMap()))
                 .toList();
         return Assessment.create(processes.get("router"), createShards(), views, Set.of());
     }
