@@ -44,3 +44,13 @@ cause was not profiled.
   its epoch start would count the gap as replicated, and sign off an empty ledger. The price is a short window: a witness that the new primary
   refills during the reconciliation gets no bodies of the gap. The simulation requires every acknowledged entry to be `recovered`, and 2,000 seeds
   did not hit that window. A durable replay point would close it.
+
+## A readmission that restored no redundancy
+
+One of 20,000 seeds lost acknowledged bodies. West's witness lagged, and east was destroyed, so only central had them. The new
+primary's log holds the gap without bodies, and from that log it refilled and readmitted east's empty witness. Central was destroyed 240 ms
+after the promotion, before it had been searched. Each loss came after the previous one's readmission, as the guarantees require.
+
+Copying the gap with its bodies would close the window, but needs a durable replay point. Until then, an empty witness is readmitted
+only when no entry is unresolved, or both other witnesses have been searched. This saves no data in that seed. It makes the
+readmission, and so `status`, tell the truth about when a second loss can be survived.

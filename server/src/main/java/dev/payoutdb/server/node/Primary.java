@@ -340,6 +340,20 @@ final class Primary implements NodeRole, WitnessRetention {
         return followers.getReplicatedPosition();
     }
 
+    @Override
+    public boolean awaitsBodiesFromPeers(WitnessLink witness) {
+        if (!context.areRemoteBodiesEnabled()) {
+            return false;
+        }
+        if (!active) {
+            return leadership.epochStart().getReplayPosition() < quorum.getEpochStartPosition() - 1
+                    || state.getHeader().getUnresolvedCount() > 0;
+        }
+        return quorum.getLinks().stream()
+                .map(WitnessLink::getName)
+                .anyMatch(name -> !name.equals(witness.getName()) && !bodyRecovery.isSearched(name));
+    }
+
     /** A witness with room also keeps what a lagging replica lacks, so that it can stand if the standby is lost too. */
     @Override
     public long getTrimPosition(WitnessLink witness) {

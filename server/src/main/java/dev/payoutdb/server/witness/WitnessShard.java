@@ -199,7 +199,9 @@ final class WitnessShard {
         store.sync(() -> {
             readmitted |=
                     readmits && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
-            output.accept(reply.setReadmitted(isReadmitted()).build());
+            output.accept(reply.setReadmitted(isReadmitted())
+                    .setEmpty(!storage.getMetadata().getAdmittedOnce())
+                    .build());
         });
     }
 

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
@@ -48,6 +49,30 @@ class WholeRecordTest extends Scenario {
             lag.remove();
         });
 
+        assertRecoveredAndPaid(stall, keys);
+    }
+
+    @SeededTest
+    void readmitsAnEmptyWitnessOnlyWithTheBodiesOfTheGap(long seed) {
+        start(seed);
+        PacketFilter stall = beginUnsentGap();
+        PacketFilter lag = network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
+        List<String> keys = writePayouts(2);
+        PacketFilter bodyReads = network.dropPackets(matchTo(getWitness(Site.CENTRAL), MessageCase.CHUNK_READ)
+                .and(packet -> packet.envelope().getChunkRead().getContent() == ChunkRead.Content.BODIES));
+        awaitPromotionAfter(() -> {
+            destroyEast();
+            lag.remove();
+        });
+        cluster.runFor(1_000);
+        List<Packet> readmissions = recordPackets(matchFrom(getWitness(Site.EAST), MessageCase.WITNESS_APPEND_REPLY)
+                .and(packet -> packet.envelope().getWitnessAppendReply().getReadmitted()));
+        getWitness(Site.EAST).start();
+        cluster.runFor(10_000);
+        assertThat(readmissions).isEmpty();
+        bodyReads.remove();
+        runUntil("the east witness is readmitted", () -> !readmissions.isEmpty());
+        getWitness(Site.CENTRAL).destroy();
         assertRecoveredAndPaid(stall, keys);
     }
 

@@ -15,6 +15,7 @@ import java.util.Deque;
 
 /** A primary's pipelined stream of appends to one witness, and what it knows about that witness. */
 public final class WitnessLink {
+    private static final long UNREACHABLE_POSITION = Long.MAX_VALUE;
     private static final long REACHABLE_TIMEOUT_MS = 1_000;
     private static final int WINDOW_PAGES = 16;
 
@@ -151,7 +152,7 @@ public final class WitnessLink {
     }
 
     /** Takes in a reply, and returns whether it shows anew that the witness is behind this log's base. */
-    boolean receive(long sequence, WitnessAppendReply reply) {
+    boolean receive(long sequence, WitnessAppendReply reply, WitnessRetention retention) {
         hasReplied = true;
         lastReplyAtMs = context.getMonotonicMs();
         usedCapacityPercent = reply.getUsedCapacityPercent();
@@ -167,6 +168,11 @@ public final class WitnessLink {
             incarnation = reply.getIncarnation();
             readmitPosition = context.getLog().getEnd().getPosition();
             matchedPosition = 0;
+        }
+        if (reply.getEmpty() && retention.awaitsBodiesFromPeers(this)) {
+            readmitPosition = UNREACHABLE_POSITION;
+        } else if (readmitPosition == UNREACHABLE_POSITION) {
+            readmitPosition = context.getLog().getEnd().getPosition();
         }
         readmitted = reply.getReadmitted();
         confirmedRound = Math.max(confirmedRound, reply.getRound());

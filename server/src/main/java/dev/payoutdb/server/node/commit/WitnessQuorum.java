@@ -193,7 +193,7 @@ public final class WitnessQuorum {
         WitnessAppendReply reply = envelope.getWitnessAppendReply();
         for (WitnessLink link : links) {
             if (link.getName().equals(witness) && reply.getEpoch() == leadership.getEpoch()) {
-                if (link.receive(envelope.getRequestId(), reply)) {
+                if (link.receive(envelope.getRequestId(), reply, retention)) {
                     requireNonNull(refills.get(link)).advance(reply.getLog());
                 }
                 if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {

@@ -7,4 +7,10 @@ public interface WitnessRetention {
 
     /** Returns the position up to which {@code witness} may trim. */
     long getTrimPosition(WitnessLink witness);
+
+    /**
+     * Returns whether another witness may have the only copy of a gap's bodies. The primary's log lacks them, so a refill does not
+     * yet make {@code witness} a second copy.
+     */
+    boolean awaitsBodiesFromPeers(WitnessLink witness);
 }
