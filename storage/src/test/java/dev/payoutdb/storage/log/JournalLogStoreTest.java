@@ -181,6 +181,9 @@ class JournalLogStoreTest {
                 expected.withChunks(expected.base(), expected.chunks().subList(0, 9));
         int lastWriteBytes =
                 Entry.HEADER_BYTES + Entry.computeSize(expected.chunks().getLast());
+        String lastName = disk.listSegments().getLast();
+        byte[] lastPayload = expected.chunks().getLast().toByteArray();
+        int endOffset = Bytes.indexOf(disk.getContent(lastName), lastPayload) + lastPayload.length;
         int cutCount = 0;
         for (String name : disk.listSegments()) {
             for (int offset = 0; offset < disk.getContent(name).length; offset++) {
@@ -191,7 +194,11 @@ class JournalLogStoreTest {
                     assertThat(store.getDamagedFiles()).containsExactly(name);
                 } else {
                     ShardModel actual = ShardModel.readFrom(store.getLog(0));
-                    assertThat(actual).as("file=%s offset=%d", name, offset).isIn(expected, withoutLastWrite);
+                    boolean isInLastWrite =
+                            name.equals(lastName) && offset < endOffset && offset >= endOffset - lastWriteBytes;
+                    assertThat(actual)
+                            .as("file=%s offset=%d", name, offset)
+                            .isIn(expected, isInLastWrite ? withoutLastWrite : expected);
                     cutCount += actual.equals(expected) ? 0 : 1;
                 }
             }
