@@ -124,19 +124,19 @@ final class TopologyValidator {
         checkField(
                 (provider.clientCertificateFile() == null) == (provider.clientKeyFile() == null),
                 prefix + "client_key_file",
-                "must be set together with client_certificate_file");
+                "must be set together with " + prefix + "client_certificate_file");
         checkField(
                 provider.url().startsWith("https:")
                         || (provider.clientCertificateFile() == null && provider.caFile() == null),
                 prefix + "url",
-                "must use https with client_certificate_file or ca_file");
+                "must use https with %1$sclient_certificate_file or %1$sca_file".formatted(prefix));
         String proxyUrl = provider.proxyUrl();
         checkField(
                 proxyUrl == null
                         ? provider.proxyCredentialFile() == null
                         : hasHost(proxyUrl) && proxyUrl.matches("http://[^/@]+:[0-9]{1,5}/?"),
                 prefix + "proxy_url",
-                "must be http://HOST:PORT. A credential belongs in proxy_credential_file");
+                "must be http://HOST:PORT. A credential belongs in " + prefix + "proxy_credential_file");
     }
 
     private static void checkFileName(String field, @Nullable String fileName) {
