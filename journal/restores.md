@@ -21,6 +21,16 @@ The stricter token rule at first also decided whether a follower had diverged. A
 
 A power cut during a restore started a second restore in the random simulation: the first one's expected unknown receipts disproved the new assumption. An unfinished forced ledger now suspends the detection.
 
+Reviews by other models found four more ways to pay twice, each now a test:
+
+- The check skipped a provider that was not in force and had been read before, so that a closed bank account could not block it. The lost history can have put that provider into force. Every named provider is read now.
+- A new provider got batches before its log was read.
+- A replacement that was accepted before the detection was sent beside the lost one.
+- A lost original was not linked to its reconstructed replacement, so it could be replaced again.
+
+Of 2,000 random restores, 194 failed at first. The causes that were traced were in the harness: cancellations of the lost history still counted, its packets and disks were
+injected into the restored one, and the operator confirmed only one of two restore ledgers.
+
 ## Backups
 
 | Option | Why not, or why |

@@ -215,6 +215,7 @@ public final class Simulation {
         }
         runLostHistory();
         ShardBackup.restoreCluster(cluster, backups);
+        faults.forgetOldDisks();
         faults.getBudget().recordLoss(cluster.getMachines());
         cluster.healAll();
         cluster.runUntil(
@@ -236,6 +237,8 @@ public final class Simulation {
         runLostHistory();
         workload.stop();
         image.restoreDisks();
+        faults.forgetOldDisks();
+        faults.forgetOldPackets();
         cluster.healAll();
         runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));
         cluster.runUntil(

@@ -183,6 +183,7 @@ final class PayoutAudit {
                                 || cluster.getBank()
                                         .isRefusalFinal(logged.getEvidence().getIdempotencyKey())
                                 || isCancellationLost(logged)
+                                || hasPaidSibling(logged)
                                 || withheldAccountIds.contains(
                                         logged.getEvidence().getAccountId()),
                         "uncertain-without-cause",
@@ -215,6 +216,16 @@ final class PayoutAudit {
                 && !logged.wasResentAfterBound()
                 && cluster.getBank().getReceipts().stream()
                         .noneMatch(receipt -> cluster.getBank().isForeign(receipt.getIdempotencyKey()));
+    }
+
+    /** Returns whether the bank has another replacement of the payout that {@code logged} replaces. */
+    private boolean hasPaidSibling(PayoutModel logged) {
+        String replacedKey = logged.getEvidence().getReplaces();
+        return !replacedKey.isEmpty()
+                && model.getPayouts().stream()
+                        .map(PayoutModel::getEvidence)
+                        .anyMatch(sibling ->
+                                sibling.getReplaces().equals(replacedKey) && sibling.getForcedLedgerEpoch() != 0);
     }
 
     /** Returns whether a forced failover discarded a replacement of {@code logged} that had reached the bank. */

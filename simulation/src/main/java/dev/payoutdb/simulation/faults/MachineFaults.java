@@ -55,6 +55,11 @@ final class MachineFaults {
         }
     }
 
+    /** Replaces every saved disk with the machine's present one. */
+    void resetSavedDisks() {
+        cluster.getMachines().forEach(machine -> oldDisks.put(machine.getName(), machine.copyDisk()));
+    }
+
     void inject(Kind kind, Machine machine) {
         SimulatedEventLoop loop = machine.getLoop();
         StorageFaults storage = machine.getStorageFaults();

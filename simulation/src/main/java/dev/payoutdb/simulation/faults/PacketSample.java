@@ -34,6 +34,10 @@ final class PacketSample {
         }
     }
 
+    void clear() {
+        reservoirs.clear();
+    }
+
     List<Packet> getPackets() {
         return reservoirs.values().stream()
                 .flatMap(reservoir -> reservoir.packets.stream())

@@ -316,6 +316,16 @@ public final class RandomFaults {
         }
     }
 
+    /** A disk from before a restore would not be an old disk of the restored history, but a foreign one. */
+    public void forgetOldDisks() {
+        machineFaults.resetSavedDisks();
+    }
+
+    /** No connection outlasts the restart of both its ends, and an undeclared restore uses the lost epochs again. */
+    public void forgetOldPackets() {
+        packetSample.clear();
+    }
+
     /** Delivers a sample of old packets again, which may reach later epochs and later incarnations. */
     private void replayPackets() {
         world.trace().recordEvent("fault.old-packets");

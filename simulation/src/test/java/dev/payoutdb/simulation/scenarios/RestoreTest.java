@@ -13,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -200,10 +201,97 @@ class RestoreTest extends ForcedScenario {
         lost.forEach(request -> awaitState(write(createSession(), request), PayoutState.PAID));
     }
 
-    private PayoutRequest payAtSecondBank() {
+    @SeededTest
+    void readsAProviderThatOnlyTheGatewaysNamedBeforeTheCopy(long seed) {
+        start(seed);
+        nameSecondBank(cluster.getMachines(ProcessKind.GATEWAY));
+        cluster.runFor(20_000);
+        ClusterImage image = copyAllDisks();
+        PayoutRequest lost = payAtSecondBank();
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter reports = network.dropPackets(
+                packet -> packet.envelope().getConfigurationReport().getReadyProvidersCount() > 0);
+        cluster.runFor(3_000);
+
+        sendWrite(createSession(), lost);
+        reports.remove();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void stopsAReplacementThatWasAcceptedBeforeTheLostOneWasFound(long seed) {
+        start(seed);
+        PayoutRequest original = writeCancelledPayout(createRequest());
+        ClusterImage image = copyAllDisks();
+        awaitReceipts(List.of(write(createSession(), createReplacement(original))));
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        String secondKey = write(createSession(), createReplacement(original));
+
+        reads.remove();
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+
+        assertThat(awaitState(secondKey, PayoutState.UNCERTAIN).getConflictingReceiptsList())
+                .hasSize(1);
+    }
+
+    @SeededTest
+    void refusesASecondReplacementOfAnyLostPayoutOfAPaidChain(long seed) {
+        start(seed);
+        ShardBackup backup = createBackup(0);
+        PayoutRequest first = writeCancelledPayout(createRequest());
+        PayoutRequest middle = writeCancelledPayout(createReplacement(first));
+        PayoutRequest direct = writeCancelledPayout(clients.createRequest(first.getAccountId()));
+        setBankConnected(true);
+        String replacementKey = write(createSession(), createReplacement(direct));
+        awaitReceipts(List.of(replacementKey, write(createSession(), createReplacement(middle))));
+        restoreBackups(backup);
+        operator.settleContradictions(
+                0,
+                getModel().getEpoch(),
+                List.of(first.getIdempotencyKey(), direct.getIdempotencyKey()),
+                List.of(first.getAccountId()));
+        cluster.runFor(1_000);
+        confirmAndSignOff();
+
+        for (PayoutRequest original : List.of(first, direct)) {
+            operator.resolve(
+                    awaitState(write(createSession(), original), PayoutState.UNCERTAIN), PayoutState.CANCELLED);
+            cluster.runFor(1_000);
+            assertThat(tryWrite(createSession(), createReplacement(original))).isInstanceOf(Result.Failure.class);
+        }
+        assertThat(awaitState(direct.getIdempotencyKey(), PayoutState.CANCELLED).getReplacedBy())
+                .isEqualTo(replacementKey);
+    }
+
+    /** Writes {@code request}, whose submission the bank then loses, and cancels it. */
+    private PayoutRequest writeCancelledPayout(PayoutRequest request) {
+        bank.setFaults(BankFaults.createLostRequests());
+        operator.resolve(awaitState(write(createSession(), request), PayoutState.UNCERTAIN), PayoutState.CANCELLED);
+        awaitState(request.getIdempotencyKey(), PayoutState.CANCELLED);
+        bank.clearFaults();
+        return request;
+    }
+
+    private PayoutRequest createReplacement(PayoutRequest original) {
+        return clients.createRequest(original.getAccountId()).toBuilder()
+                .setReplaces(original.getIdempotencyKey())
+                .build();
+    }
+
+    private void nameSecondBank(List<Machine> machines) {
         Topology edited = TopologyEdits.setProvider(
                 cluster.getTopology(), new ProviderSpec("second", List.of(), List.of("bank")));
-        cluster.getMachines().forEach(machine -> machine.setTopology(edited));
+        machines.forEach(machine -> machine.setTopology(edited));
+    }
+
+    private PayoutRequest payAtSecondBank() {
+        nameSecondBank(cluster.getMachines());
         cluster.runFor(OBSERVATION_MS);
         assertThat(cluster.getPrimary(0).getNode().getState().getConfiguration().getProvider())
                 .isEqualTo("second");

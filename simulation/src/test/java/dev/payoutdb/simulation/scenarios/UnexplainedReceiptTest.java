@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 
@@ -107,8 +109,8 @@ class UnexplainedReceiptTest extends Scenario {
                         .getNode()
                         .getState()
                         .getUnexplainedReceipts()
-                        .isForeignKey(replaced.getIdempotencyKey()))
-                .isTrue();
+                        .findByKey(replaced.getIdempotencyKey()))
+                .hasSize(1);
     }
 
     @SeededTest
@@ -170,6 +172,26 @@ class UnexplainedReceiptTest extends Scenario {
 
         runUntil("the receipt is found", () -> countAlarms() == 1);
         assertThat(countPath("bank.cursor-rejected")).isPositive();
+    }
+
+    @SeededTest
+    void readsTheLogOfANewProviderBeforeItsFirstSend(long seed) {
+        createCluster(seed, new ClusterConfig());
+        cluster.getMachines()
+                .forEach(machine -> machine.setTopology(
+                        TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("trial"))));
+        cluster.healAll();
+        awaitSignOff();
+        PayoutRequest old = addForeignReceipt(createRequest());
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        cluster.getMachines().forEach(machine -> machine.setTopology(null));
+        cluster.runFor(OBSERVATION_MS);
+
+        String key = write(createSession(), old);
+        cluster.runFor(OBSERVATION_MS);
+        reads.remove();
+
+        awaitState(key, PayoutState.PAID);
     }
 
     private void writeFor(long durationMs) {

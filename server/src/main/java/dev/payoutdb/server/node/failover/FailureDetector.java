@@ -166,7 +166,8 @@ public final class FailureDetector {
     }
 
     private void warnBehindEvidence(LogSummary evidence) {
-        if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS) {
+        if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS
+                && !context.getState().getHeader().hasRestoredFrom()) {
             warnedAtMs = context.getMonotonicMs();
             LOG.warn(
                     "Cannot stand: the witnesses' evidence after position={} does not continue this node's position={}. Start a node that is further ahead. A forced failover would lose the records in between.",

@@ -148,6 +148,10 @@ public final class Outbox implements StateListener {
         if (queue.isEmpty() || draining) {
             return;
         }
+        // A new provider may have receipts of an earlier system.
+        if (!state.hasReadReceiptLog(providerInForce.get())) {
+            return;
+        }
         Puller puller = findPreferredPuller();
         while (puller != null
                 && !puller.held.isEmpty()

@@ -9,7 +9,6 @@ import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
@@ -95,7 +94,7 @@ final class ReceiptLogFollower {
         boolean areAllChecked = true;
         for (String provider : providers) {
             Subscription subscription =
-                    subscriptions.computeIfAbsent(provider, _ -> createSubscription(needsCheck(provider, unchecked)));
+                    subscriptions.computeIfAbsent(provider, _ -> createSubscription(provider, !unchecked.isEmpty()));
             if (!subscription.running && nowMs >= subscription.nextScanAtMs) {
                 startScan(provider, subscription);
             }
@@ -108,23 +107,13 @@ final class ReceiptLogFollower {
         }
     }
 
-    /** A bank that was retired before the assumption, and whose log has been read, may have closed the account. */
-    private boolean needsCheck(String provider, List<Ledger> unchecked) {
-        Configuration configuration = state.getConfiguration();
-        List<String> sameBank = configuration.listSameBank(provider);
-        return !unchecked.isEmpty()
-                && (sameBank.contains(configuration.getProvider())
-                        || sameBank.contains(
-                                configuration.getProviderAt(unchecked.getFirst().getEndPosition()))
-                        || !state.getUnexplainedReceipts().getProgress(provider).getHasReachedEnd());
-    }
-
     /** Without a blocker, the first seconds after a promotion are left to the backlog. */
-    private Subscription createSubscription(boolean blocksSending) {
+    private Subscription createSubscription(String provider, boolean blocksSending) {
         Subscription subscription = new Subscription();
         subscription.blocksSending = blocksSending;
         subscription.reachedEndAtMs = context.getMonotonicMs();
-        subscription.nextScanAtMs = subscription.reachedEndAtMs + (blocksSending ? 0 : getIntervalMs() / 2);
+        subscription.nextScanAtMs = subscription.reachedEndAtMs
+                + (blocksSending || !state.hasReadReceiptLog(provider) ? 0 : getIntervalMs() / 2);
         return subscription;
     }
 
@@ -200,7 +189,8 @@ final class ReceiptLogFollower {
                     "Confirm the fence, sign off, and run the later payrolls again. See docs/backups.md.");
         }
         subscriptions.forEach((provider, subscription) -> {
-            boolean isBlocked = subscription.blocksSending;
+            boolean isBlocked = subscription.blocksSending
+                    || (provider.equals(state.getConfiguration().getProvider()) && !state.hasReadReceiptLog(provider));
             long maxAgeMs = isBlocked ? BLOCKED_WARNING_MS : WARNING_INTERVAL_COUNT * getIntervalMs();
             if (context.getMonotonicMs() - subscription.reachedEndAtMs > maxAgeMs) {
                 sink.add(
@@ -211,7 +201,7 @@ final class ReceiptLogFollower {
                                 .formatted(
                                         provider,
                                         isBlocked ? "nothing is sent" : "returns and unexplained receipts are late"),
-                        "A long log takes time. Otherwise the gateways' logs say why the bank does not answer.");
+                        "A long log takes time. Otherwise the gateways' logs say why the bank does not answer. Remove a bank that has closed the account from provider.retired.");
             }
         });
     }

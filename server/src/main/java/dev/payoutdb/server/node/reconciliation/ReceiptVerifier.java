@@ -232,6 +232,7 @@ final class ReceiptVerifier {
         }
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
         withholdReplacedPayout(request, receipt);
+        withholdOtherReplacement(request, receipt, outcome);
         appender.appendPayout(request, receipt.getBody(), forcedEpoch);
         return addToOutcome(receipt, outcome);
     }
@@ -244,6 +245,7 @@ final class ReceiptVerifier {
         }
         StoredPayoutOrBuilder original = state.findPayoutView(request.getReplaces());
         if (original == null) {
+            unexplained.appendReplacedKey(receipt, PROVIDER_SOURCE);
             // The lost payout may itself have been a replacement, and nothing names the payouts before it.
             appendContradiction(
                     createContradiction(
@@ -259,6 +261,22 @@ final class ReceiptVerifier {
                             "receipt_id=%s is for a replacement of this payout, although the log shows no cancellation. The payout will not be sent."
                                     .formatted(receipt.getReceiptId())),
                     PROVIDER_SOURCE);
+        }
+    }
+
+    /** Before a restore is detected, a client can replace a payout that the lost history has replaced already. */
+    private void withholdOtherReplacement(PayoutRequest request, Receipt receipt, BatchOutcome.Builder outcome) {
+        StoredPayoutOrBuilder original =
+                request.getReplaces().isEmpty() ? null : state.findPayoutView(request.getReplaces());
+        for (String key = original == null ? "" : original.getReplacedBy();
+                !key.isEmpty();
+                key = state.getPayoutView(key).getReplacedBy()) {
+            outcome.addConflicts(ReceiptConflicts.create(
+                            receipt,
+                            "receipt_id=%s is for another replacement of the same payout."
+                                    .formatted(receipt.getReceiptId()))
+                    .toBuilder()
+                    .setIdempotencyKey(key));
         }
     }
 

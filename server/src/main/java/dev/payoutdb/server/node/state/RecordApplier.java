@@ -40,7 +40,7 @@ final class RecordApplier {
         results = new ResultTransitions(state, updater);
         cancellations = new CancellationTransitions(state, updater);
         outbox = new OutboxTransitions(state, updater, results);
-        unexplained = new UnexplainedReceiptTransitions(state, results);
+        unexplained = new UnexplainedReceiptTransitions(state, updater, results);
         ledgers = new LedgerTransitions(state, updater, outbox);
     }
 
@@ -167,7 +167,12 @@ final class RecordApplier {
             case SIGN_OFF_LEDGER_EPOCH ->
                 state.ledgers.signOff(
                         state.ledgers.getForUpdate(action.getSignOffLedgerEpoch()), stamp.timestampMs(), operator);
-            case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> ledgers.applySettlement(action, stamp);
+            case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> {
+                ledgers.applySettlement(action, stamp);
+                action.getWithholdKeys()
+                        .getIdempotencyKeysList()
+                        .forEach(key -> unexplained.applyWithheldKey(key, stamp));
+            }
             case CONFIRM_FENCE_LEDGER_EPOCH -> {
                 Ledger ledger = state.ledgers.getForUpdate(action.getConfirmFenceLedgerEpoch());
                 if (!ledger.isFenceConfirmed()) {

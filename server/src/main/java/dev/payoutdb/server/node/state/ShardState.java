@@ -289,6 +289,13 @@ public final class ShardState implements StateView {
         return configuration;
     }
 
+    /** Returns whether the receipt log of the bank of {@code provider} has ever been read to its end. */
+    public boolean hasReadReceiptLog(String provider) {
+        return getConfiguration().listSameBank(provider).stream()
+                .anyMatch(sameBank ->
+                        getUnexplainedReceipts().getProgress(sameBank).getHasReachedEnd());
+    }
+
     public LedgerBook getLedgers() {
         return ledgers;
     }

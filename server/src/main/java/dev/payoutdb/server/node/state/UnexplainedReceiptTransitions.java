@@ -4,6 +4,7 @@ import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
@@ -11,10 +12,16 @@ import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 
 /** Applies what an unexplained receipt means for the payout with its key, whether that exists already or comes later. */
 final class UnexplainedReceiptTransitions {
+    /** Stands for a receipt that only an operator's inquiry has connected with a key. */
+    private static final Receipt UNIDENTIFIED_RECEIPT =
+            Receipt.newBuilder().setReceiptId("unidentified").build();
+
     private final ShardState state;
+    private final PayoutUpdater updater;
     private final ResultTransitions results;
 
-    UnexplainedReceiptTransitions(ShardState state, ResultTransitions results) {
+    UnexplainedReceiptTransitions(ShardState state, PayoutUpdater updater, ResultTransitions results) {
+        this.updater = updater;
         this.state = state;
         this.results = results;
     }
@@ -22,6 +29,22 @@ final class UnexplainedReceiptTransitions {
     void applyFinding(UnexplainedReceipt finding, RecordStamp stamp) {
         if (state.getUnexplainedReceipts().addFinding(finding, stamp.timestampMs())) {
             applyToPayout(finding, stamp);
+        }
+    }
+
+    /** The bank may have paid {@code idempotencyKey} or a replacement of it, so it may be neither sent nor replaced. */
+    void applyWithheldKey(String idempotencyKey, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(idempotencyKey);
+        if (payout == null
+                || (payout.getState() != PayoutState.PAID
+                        && payout.getReplacedBy().isEmpty())) {
+            applyFinding(
+                    UnexplainedReceipt.newBuilder()
+                            .setIdempotencyKey(idempotencyKey)
+                            .setKind(Kind.UNKNOWN_REPLACEMENT)
+                            .setReceipt(UNIDENTIFIED_RECEIPT)
+                            .build(),
+                    stamp);
         }
     }
 
@@ -39,7 +62,13 @@ final class UnexplainedReceiptTransitions {
         if (payout == null) {
             return;
         }
-        if (finding.getKind() != Kind.INVALID && !receipt.getReturnedReceiptId().isEmpty()) {
+        if (finding.getKind() == Kind.UNKNOWN_REPLACEMENT && isReplacedBy(payout, receipt.getIdempotencyKey())) {
+            updater.update(payout, stamp, row -> row.setReplacedBy(receipt.getIdempotencyKey()));
+        } else if (receipt.equals(UNIDENTIFIED_RECEIPT)
+                && !payout.getReplacedBy().isEmpty()) {
+            return;
+        } else if (finding.getKind() != Kind.INVALID
+                && !receipt.getReturnedReceiptId().isEmpty()) {
             results.applyReturn(
                     PayoutReturn.newBuilder()
                             .setIdempotencyKey(finding.getIdempotencyKey())
@@ -55,6 +84,22 @@ final class UnexplainedReceiptTransitions {
         }
     }
 
+    /** Returns whether {@code replacementKey} was reconstructed as the replacement of the withheld {@code payout}. */
+    private boolean isReplacedBy(StoredPayoutOrBuilder payout, String replacementKey) {
+        StoredPayoutOrBuilder replacement = state.findPayoutView(replacementKey);
+        return replacement != null
+                && payout.getState() != PayoutState.PENDING
+                && payout.getReplacedBy().isEmpty()
+                && replacement
+                        .getEvidence()
+                        .getReplaces()
+                        .equals(payout.getEvidence().getIdempotencyKey())
+                && replacement
+                        .getEvidence()
+                        .getAccountId()
+                        .equals(payout.getEvidence().getAccountId());
+    }
+
     /** A finding without an account is from a gateway's disk, which alone proves no payment. */
     private static boolean isSamePayment(UnexplainedReceipt finding, StoredPayoutOrBuilder payout) {
         return (finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty())
@@ -68,7 +113,7 @@ final class UnexplainedReceiptTransitions {
             case UNKNOWN_REPLACEMENT ->
                 ReceiptConflicts.create(
                         receipt,
-                        "receipt_id=%s is for a replacement of this payout that this cluster did not send."
+                        "receipt_id=%s is for a replacement of this payout, or for a payment that an operator has connected with it."
                                 .formatted(receipt.getReceiptId()));
             default ->
                 ReceiptConflicts.create(

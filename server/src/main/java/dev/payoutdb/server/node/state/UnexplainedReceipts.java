@@ -85,7 +85,8 @@ public final class UnexplainedReceipts {
     /** Returns whether {@code idempotencyKey} is known to be used by someone else than this cluster. */
     public boolean isForeignKey(String idempotencyKey) {
         return belongsToOtherSystem(idempotencyKey)
-                || !findByKey(idempotencyKey).isEmpty();
+                || findByKey(idempotencyKey).stream()
+                        .anyMatch(finding -> finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT);
     }
 
     public boolean belongsToOtherSystem(String idempotencyKey) {
