@@ -31,3 +31,10 @@ Nodes convert their state at different log positions, and apply the rest of the 
 each row the version that 0.3.0 gave it, or a resolution's `expected_version` would match on some nodes only. That ruled out a new version
 for a replacement whose original turns out to be paid. I first changed that field without a version on all rows, and the simulation
 reported `version-reused` in 1 of 200 seeds. Only rows from before the upgrade are now changed that way.
+
+## Replacements that outlive their original
+
+A model's audit of a restore under load found 107 workers paid twice. A payout had been cancelled and replaced after the backup. The restore
+rebuilt only the replacement, the re-run submitted the original again, and an operator truthfully resolved it as never received and
+reissued it. Only a replacement's insertion wrote the link, so a resubmitted original now looks for its rebuilt replacement. If a middle
+payout of the chain is lost, no link can be known, so the primary refuses to replace any payout of that account that may precede it.

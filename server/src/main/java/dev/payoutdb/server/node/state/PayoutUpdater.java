@@ -25,6 +25,10 @@ final class PayoutUpdater {
     void insert(StoredPayout.Builder payout, RecordStamp stamp) {
         StateTables tables = state.tables;
         PayoutEvidence evidence = payout.getEvidence();
+        if (state.ledgers.isWithheld(evidence.getIdempotencyKey())
+                && !state.ledgers.isOfFormatVersion1(payout.setCommitEpoch(stamp.epoch()))) {
+            DetachedReplacements.findReplacementKey(state, evidence).ifPresent(payout::setReplacedBy);
+        }
         Account account = tables.accounts.findForUpdate(evidence.getAccountId());
         if (account == null) {
             account = tables.accounts.add(evidence.getAccountId(), new Account(StoredAccount.getDefaultInstance()));

@@ -16,6 +16,7 @@ import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import java.util.HashMap;
@@ -73,7 +74,8 @@ public final class PayoutAppender implements StateListener {
         }
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
-                : PayoutOutcomes.findReplacementRefusal(original);
+                : PayoutOutcomes.findReplacementRefusal(original)
+                        .or(() -> DetachedReplacements.findRefusal(state, original, request.getIdempotencyKey()));
     }
 
     /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */
