@@ -91,7 +91,8 @@ public final class ChaosRun {
             try {
                 payRuns.stopTraffic();
                 log.accept("Checking " + payRuns.describeTraffic());
-                verdict = payRuns.extendVerdict(new HistoryChecker(api).check(generator.getHistory()));
+                verdict = payRuns.extendVerdict(
+                        new HistoryChecker(api, payRuns.getSubmittedKeys()).check(generator.getHistory()));
                 countLedgers(rows);
                 countUncertainPayouts(rows);
             } catch (UncheckedIOException | CompletionException e) {

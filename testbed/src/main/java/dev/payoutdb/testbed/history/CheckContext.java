@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -12,13 +13,15 @@ import java.util.concurrent.atomic.LongAdder;
 final class CheckContext {
     private final List<StoredPayouts> stores;
     private final CheckOptions options;
+    private final Set<String> otherClientKeys;
     private final Violations violations = new Violations();
     private final Map<Tally, LongAdder> counts = new ConcurrentHashMap<>();
 
     /** A payout of one of the histories. */
     record Reference(StoredPayouts store, int index) {}
 
-    CheckContext(List<History> histories, CheckOptions options) {
+    CheckContext(List<History> histories, CheckOptions options, Set<String> otherClientKeys) {
+        this.otherClientKeys = otherClientKeys;
         this.stores = histories.stream().map(StoredPayouts::new).toList();
         this.options = options;
     }
@@ -61,7 +64,7 @@ final class CheckContext {
             }
             inKeySpace |= index >= 0;
         }
-        if (inKeySpace || options.exclusive()) {
+        if (inKeySpace || (options.exclusive() && !otherClientKeys.contains(key))) {
             report(Promise.P1, "a key is listed that no client sent", key + " in " + source);
         }
         return Optional.empty();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,13 +29,20 @@ public final class HistoryChecker {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     private final ClusterView view;
+    private final Set<String> otherClientKeys;
 
     public HistoryChecker(ClusterEndpoints endpoints) {
         this(new ApiClient(endpoints));
     }
 
     public HistoryChecker(ClusterView view) {
+        this(view, Set.of());
+    }
+
+    /** Creates a checker that also expects {@code otherClientKeys}, which a client without a {@link History} has sent. */
+    public HistoryChecker(ClusterView view, Set<String> otherClientKeys) {
         this.view = view;
+        this.otherClientKeys = otherClientKeys;
     }
 
     public Verdict check(History history) {
@@ -46,7 +54,7 @@ public final class HistoryChecker {
         for (int pass = 1; pass <= MAX_PASSES; pass++) {
             waitUntilSettled(options.settleTimeout());
             List<Ledger> ledgers = view.listLedgers();
-            Verdict verdict = checkOnce(new CheckContext(histories, options), ledgers);
+            Verdict verdict = checkOnce(new CheckContext(histories, options, otherClientKeys), ledgers);
             if (getSignOffs(view.listLedgers()).equals(getSignOffs(ledgers))) {
                 return verdict;
             }

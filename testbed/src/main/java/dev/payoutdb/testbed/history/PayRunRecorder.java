@@ -123,6 +123,10 @@ public final class PayRunRecorder implements AutoCloseable {
         return new Verdict(violations.toList(), verdict.counts(), verdict.receiptLatency());
     }
 
+    public Set<String> getSubmittedKeys() {
+        return history.keysByRun.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    }
+
     public String describeTraffic() {
         return "%d pay runs, with %d cancelled payouts"
                 .formatted(history.keysByRun.size(), history.cancelledKeys.size());
