@@ -40,14 +40,14 @@ final class BatchSender {
      * One submission.
      *
      * @param answerCount the sender's count when the request was sent
-     * @param soleRejectionCount how often its only payout was rejected before
+     * @param history the earlier rejections of its payouts
      */
     private record Request(
             List<Batch> members,
             CircuitBreaker.Admission admission,
             long byteCount,
             long answerCount,
-            int soleRejectionCount) {}
+            RejectedPayouts.History history) {}
 
     private final Environment environment;
     private final BankProvider provider;
@@ -304,7 +304,8 @@ final class BatchSender {
                 .flatMap(batch -> batch.readKeys().stream())
                 .toList();
         checkedPayoutCount += keys.size();
-        long delayMs = environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS) << request.soleRejectionCount();
+        long delayMs = environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS)
+                << request.history().soleRejectionCount();
         refusalChecks.startCheck(keys, delayMs, verdict -> {
             checkedPayoutCount -= keys.size();
             switch (verdict) {
@@ -321,12 +322,13 @@ final class BatchSender {
 
     private void handleRejection(Request request, SubmitResult.Rejected rejected) {
         // While other requests are answered, the cause is in this request and not in the provider.
-        if (answerCount == request.answerCount() && request.soleRejectionCount() == 0) {
+        boolean wereOthersAnswered = answerCount > request.answerCount();
+        if (!wereOthersAnswered && request.history().equals(RejectedPayouts.History.NONE)) {
             breaker.recordFailure(request.admission(), rejected.reason());
         }
         boolean isSole =
                 rejected.mayConcernOnePayout() && request.admission().payoutCount() == 1 && !breaker.isRecovering();
-        int soleRejectionCount = isSole ? request.soleRejectionCount() + 1 : 0;
+        int soleRejectionCount = isSole ? request.history().soleRejectionCount() + 1 : 0;
         if (soleRejectionCount >= MAX_SOLE_REJECTIONS) {
             LOG.error(
                     "The provider keeps rejecting key={}, which is left uncertain for an operator: {}",
@@ -337,7 +339,9 @@ final class BatchSender {
         }
         if (rejected.mayConcernOnePayout()) {
             rejectedPayouts.addRequest(
-                    request.members(), soleRejectionCount, environment.loop().monotonicMillis());
+                    request.members(),
+                    new RejectedPayouts.History(soleRejectionCount, wereOthersAnswered),
+                    environment.loop().monotonicMillis());
         }
         revokeBatches(request, "rejected");
     }

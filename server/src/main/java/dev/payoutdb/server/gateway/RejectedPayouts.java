@@ -24,8 +24,17 @@ final class RejectedPayouts {
     /** A payout that is not pulled again for this long was sent by another gateway, or is paused or cancelled. */
     private static final long RETENTION_MS = 10_000;
 
-    /** {@code soleRejectionCount} counts the rejected requests that held only this payout. */
-    private record Entry(int shard, int maxBatchSize, int soleRejectionCount, long addedAtMs) {}
+    /**
+     * What a payout's earlier rejections showed.
+     *
+     * @param soleRejectionCount the rejected requests that held only this payout
+     * @param wereOthersAnswered whether the provider answered other requests while it rejected the last one
+     */
+    record History(int soleRejectionCount, boolean wereOthersAnswered) {
+        static final History NONE = new History(0, false);
+    }
+
+    private record Entry(int shard, int maxBatchSize, History history, long addedAtMs) {}
 
     /** By the hash of the body, oldest first. */
     private final SequencedMap<HashCode, Entry> entries = new LinkedHashMap<>();
@@ -33,11 +42,11 @@ final class RejectedPayouts {
     private final Map<Integer, NavigableMap<Integer, Integer>> sizeCountsByShard = new HashMap<>();
 
     /** Records that the rejected request of {@code members} returns to the outboxes. */
-    void addRequest(List<Batch> members, int soleRejectionCount, long nowMs) {
+    void addRequest(List<Batch> members, History history, long nowMs) {
         for (Batch batch : members) {
             int maxBatchSize =
                     members.size() > 1 ? batch.getPayoutCount() : Math.ceilDiv(batch.getPayoutCount(), SPLIT_FACTOR);
-            Entry entry = new Entry(batch.pull().shard(), maxBatchSize, soleRejectionCount, nowMs);
+            Entry entry = new Entry(batch.pull().shard(), maxBatchSize, history, nowMs);
             for (ByteString body : batch.bodies()) {
                 countEntry(entry, 1);
                 countEntry(entries.putLast(hashBody(body), entry), -1);
@@ -53,15 +62,15 @@ final class RejectedPayouts {
         }
     }
 
-    /** Removes the payouts of a request that is being sent, and returns their highest count of sole rejections. */
-    int removePayouts(List<ByteString> bodies) {
-        int soleRejectionCount = 0;
+    /** Removes the payouts of a request that is being sent, and returns the history of a rejected one, if any. */
+    History removePayouts(List<ByteString> bodies) {
+        History history = History.NONE;
         for (int index = 0; index < bodies.size() && !entries.isEmpty(); index++) {
             Entry entry = entries.remove(hashBody(bodies.get(index)));
             countEntry(entry, -1);
-            soleRejectionCount = Math.max(soleRejectionCount, entry == null ? 0 : entry.soleRejectionCount());
+            history = entry == null ? history : entry.history();
         }
-        return soleRejectionCount;
+        return history;
     }
 
     int getMaxPullSize(int shard) {

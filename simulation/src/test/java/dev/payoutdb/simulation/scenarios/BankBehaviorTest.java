@@ -63,6 +63,20 @@ class BankBehaviorTest extends Scenario {
     }
 
     @SeededTest
+    void leavesAdjacentRejectedPayoutsToAnOperator(long seed) {
+        start(seed);
+        setBankConnected(false);
+        List<String> rejectedKeys = writePayouts(30).subList(0, 3);
+        rejectedKeys.forEach(bank::rejectPayout);
+        setBankConnected(true);
+        cluster.runFor(60_000);
+        long rejectionCount = countPath("bank.rejected");
+        cluster.runFor(40_000);
+        assertThat(countPath("bank.rejected")).isEqualTo(rejectionCount);
+        assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
+    }
+
+    @SeededTest
     void settlesAndReconstructsFromRewrittenReceipts(long seed) {
         start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
         bank.enableNameRewriting();
