@@ -348,6 +348,7 @@ public final class Simulation {
             }
         }
         cluster.runUntil("the bank has logged every held request", STEP_TIMEOUT_MS, cluster.getBank()::isSettled);
+        routine.keepConfirmingFences();
         for (int shard : cluster.getShards()) {
             for (LedgerModel ledger :
                     List.copyOf(cluster.getModel(shard).getLedgers().values())) {

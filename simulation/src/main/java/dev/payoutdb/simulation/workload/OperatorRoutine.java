@@ -21,6 +21,7 @@ public final class OperatorRoutine {
     private final Clients clients;
     private final SeededRandom random;
     private boolean resolving;
+    private boolean fenceConfirmed;
 
     public OperatorRoutine(Operator operator, Clients clients) {
         this.cluster = clients.cluster;
@@ -34,12 +35,20 @@ public final class OperatorRoutine {
         this.resolving = resolving;
     }
 
+    /** Also confirms the fence of later forced ledgers. A failover that interrupts a restore can open a second one. */
+    public void keepConfirmingFences() {
+        fenceConfirmed = true;
+    }
+
     public void start() {
         cluster.getWorld().scheduler().schedule(random.nextLong(MAX_INTERVAL_MS), this::start);
         for (int shard : cluster.getShards()) {
             for (LedgerModel ledger : cluster.getModel(shard).getLedgers().values()) {
                 if (!ledger.isSignedOff() && ledger.isForced()) {
                     settleContradictions(shard, ledger);
+                }
+                if (fenceConfirmed && ledger.isForced() && !ledger.isFenceConfirmed()) {
+                    operator.confirmFence(shard, ledger.getEpoch());
                 }
                 // The request may come too early, which the primary must refuse.
                 if (!ledger.isSignedOff() && (cluster.getTopology().isManualSignOff() || ledger.needsOperator())) {

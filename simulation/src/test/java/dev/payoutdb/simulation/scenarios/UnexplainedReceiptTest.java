@@ -183,7 +183,7 @@ class UnexplainedReceiptTest extends Scenario {
         cluster.healAll();
         awaitSignOff();
         PayoutRequest old = addForeignReceipt(createRequest());
-        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        PacketFilter reads = network.holdPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
         cluster.getMachines().forEach(machine -> machine.setTopology(null));
         cluster.runFor(OBSERVATION_MS);
 
