@@ -152,6 +152,8 @@ function openLedgerDialog(ledger) {
     `Ledger ${ledger.id}`,
     createFacts([
       ['Epoch', `${ledger.old_epoch} → ${ledger.new_epoch}`],
+      ['Assumption', ledger.assumption],
+      ['Unknown range', ledger.unknown_range && `after position ${formatCount(ledger.unknown_range.after_position)}`],
       ['Sources checked', ledger.sources.checked.join(', ') || 'none'],
       ['Unreachable', ledger.sources.unreachable.join(', ') || 'none'],
       ['Contradictions', ledger.contradictions.length > 0 ? ledger.contradictions.map(describeContradiction) : 'none'],

@@ -1,11 +1,11 @@
 // What an operator must do about an incident, in order.
 
 import { postLedgerActions } from './api.js';
-import { createResumeButton } from './cluster-actions.js';
+import { createPauseButton, createResumeButton } from './cluster-actions.js';
 import { createLink, joinUserTexts } from './components.js';
 import { createOperatorButton, openActionDialog } from './dialog.js';
 import { html } from './dom.js';
-import { formatCount, formatNoun, formatShards, sumBy } from './format.js';
+import { formatNoun, formatShards, sumBy } from './format.js';
 import {
   countOpenContradictions,
   countPayouts,
@@ -61,6 +61,23 @@ function* listBlockerSteps(incident) {
     const text = [...new Set(waiting.flatMap((ledger) => ledger.sign_off_blockers))].join(' ');
     const title = `The sign-off is blocked on ${formatShards(waiting.map((ledger) => ledger.shard))}`;
     yield { tone: 'warning', title, text };
+  }
+}
+
+const describeAssumptions = (ledgers) => [...new Set(ledgers.map(({ assumption }) => assumption))].join(' ').trim();
+
+/** What an operator must consider before a sign-off, although it does not block one. */
+function* listReviewSteps(incident) {
+  const openLedgers = incident.ledgers.filter((ledger) => !ledger.signed_off);
+  const assumptions = describeAssumptions(openLedgers.filter(({ complete }) => complete));
+  if (assumptions) yield { tone: 'warning', title: 'Check what the promotion assumed', text: assumptions };
+  const unpaused = (store.shards ?? []).filter(
+    (shard) => !shard.outbox_paused && openLedgers.some((ledger) => ledger.forced && ledger.shard === shard.shard),
+  );
+  if (unpaused.length > 0) {
+    const text =
+      'Recent pauses and cancellations may be lost. If there were any, pause now and cancel those payouts again.';
+    yield { tone: 'warning', title: 'Repeat lost cancellations', text, action: createPauseButton('Pause', unpaused) };
   }
 }
 
@@ -134,12 +151,16 @@ function* listFollowUpSteps(incident, showEntries) {
       text,
     };
   }
-  for (const ledger of incident.ledgers.filter(({ complete }) => !complete)) {
+  const incomplete = incident.ledgers.filter(({ complete }) => !complete);
+  if (incomplete.length > 0) {
     const text =
-      `Acknowledged payouts after position ${formatCount(ledger.unknown_range.after_position)} that never ` +
-      'reached the bank may be missing. Resubmit every recent payroll with the same keys. ' +
-      (ledger.assumption ?? 'The failover was forced.');
-    yield { tone: 'danger', title: `Ledger ${ledger.id} is incomplete`, text };
+      'Acknowledged payouts that never reached the bank may be missing. Resubmit every recent payroll with the same keys. ' +
+      (describeAssumptions(incomplete) || 'The failover was forced.');
+    yield {
+      tone: 'danger',
+      title: `The ledger is incomplete on ${formatShards(incomplete.map(({ shard }) => shard))}`,
+      text,
+    };
   }
 }
 
@@ -147,6 +168,7 @@ function* listFollowUpSteps(incident, showEntries) {
 export function listSteps(incident, showEntries) {
   const steps = [
     ...listBlockerSteps(incident),
+    ...listReviewSteps(incident),
     ...listSignOffSteps(incident),
     ...listOtherIncidentSteps(incident),
     ...listFollowUpSteps(incident, showEntries),
@@ -155,7 +177,10 @@ export function listSteps(incident, showEntries) {
   const paused = incident.shards.filter((shard) => store.shards?.[shard].outbox_paused);
   if (paused.length > 0) {
     const text = 'Nothing is sent, also after sign-off, until an operator resumes it.';
-    const action = createResumeButton('Resume', paused.map((shard) => store.shards[shard]));
+    const action = createResumeButton(
+      'Resume',
+      paused.map((shard) => store.shards[shard]),
+    );
     steps.push({ tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, text, action });
   }
   if (steps.length === 0 && store.health?.status !== 'ok') {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.router.api.health;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.operator.ShardView;
 import java.math.BigDecimal;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
  * The payouts whose worker has no money yet: pending, uncertain, or declined or cancelled and not replaced.
  *
  * @param sums by state and currency
- * @param unknownShards the shards that the sums omit
+ * @param unknownShards the shards that the sums omit, or that are still recovering lost history
  */
 record OwedPayouts(List<Sum> sums, List<Integer> unknownShards) {
     record Sum(PayoutState state, String currency, long count, BigInteger amountMinor) {
@@ -41,7 +42,11 @@ record OwedPayouts(List<Sum> sums, List<Integer> unknownShards) {
         return new OwedPayouts(
                 List.copyOf(sums.values()),
                 shards.stream()
-                        .filter(shard -> shard.confirmedStatus().isEmpty())
+                        .filter(shard -> shard.confirmedStatus().isEmpty()
+                                || shard.getPrimaryStatus()
+                                        .getWriteRefusal()
+                                        .getCode()
+                                        .equals(ConditionCodes.HISTORY_INCOMPLETE))
                         .map(ShardView::shard)
                         .toList());
     }
@@ -73,7 +78,7 @@ record OwedPayouts(List<Sum> sums, List<Integer> unknownShards) {
         if (unknownShards.isEmpty()) {
             return known;
         }
-        return "Unknown, because %d of the shards gave no counts.%s"
+        return "Unknown, because %d of the shards gave no complete counts.%s"
                 .formatted(unknownShards.size(), counts.isEmpty() ? "" : " At least " + known);
     }
 

@@ -103,6 +103,13 @@ class AssessmentTest {
     }
 
     @Test
+    void givesNoTotalWhileARestoreIsUnfinished() {
+        primary.getWriteRefusalBuilder().setCode(ConditionCodes.HISTORY_INCOMPLETE);
+
+        assertThat(assessCluster().owed().formatSummary()).startsWith("Unknown");
+    }
+
+    @Test
     void givesNoTotalFromAnUnconfirmedPrimary() {
         confirmed = false;
 
