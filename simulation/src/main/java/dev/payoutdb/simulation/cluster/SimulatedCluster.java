@@ -104,7 +104,7 @@ public final class SimulatedCluster {
         return bank;
     }
 
-    /** Returns the provider that last got each key, unless that is the original one. */
+    /** Returns the provider that last got each key. */
     Map<String, String> getProviderByKey() {
         return providerByKey;
     }

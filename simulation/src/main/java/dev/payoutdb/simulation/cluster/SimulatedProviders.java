@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One gateway's adapters. All lead to the one simulated bank, which therefore sees a key that two providers get. A provider
- * other than the cluster's original one shows only the receipts of what was sent to it.
+ * shows only the receipts of what was sent to it. Those of another system belong to the cluster's original provider.
  */
 final class SimulatedProviders implements ProviderSource {
     private final SimulatedCluster cluster;
@@ -44,20 +44,20 @@ final class SimulatedProviders implements ProviderSource {
     }
 
     private BankProvider openProvider(String id) {
-        return id.equals(cluster.getTopology().getProvider().id())
-                ? connector.get()
-                : new OtherProvider(id, connector.get());
+        return new FilteringProvider(id, connector.get());
     }
 
     private String getLastProvider(String idempotencyKey) {
-        return cluster.getProviderByKey().getOrDefault(idempotencyKey, "");
+        return cluster.getProviderByKey()
+                .getOrDefault(
+                        idempotencyKey, cluster.getTopology().getProvider().id());
     }
 
-    private final class OtherProvider implements BankProvider {
+    private final class FilteringProvider implements BankProvider {
         private final String id;
         private final BankProvider connection;
 
-        OtherProvider(String id, BankProvider connection) {
+        FilteringProvider(String id, BankProvider connection) {
             this.id = id;
             this.connection = connection;
         }
