@@ -117,6 +117,8 @@ public final class LogRepair {
                 && Protos.getLastPosition(chunk) <= log.getEnd().getPosition()
                 && log.isDamagedAt(position)
                 && log.getEpochAt(position) == chunk.getEpoch()
-                && (content == ChunkRead.Content.EVIDENCE || !chunk.getBodiesMissing());
+                && // A node's committed chunk without bodies needs a later epoch start, which a repair cannot supply.
+                (!chunk.getBodiesMissing()
+                        || (content == ChunkRead.Content.EVIDENCE && position > log.getCommittedPosition()));
     }
 }

@@ -162,6 +162,25 @@ class JournalRepairTest extends Scenario {
                 .isNotEqualTo(ByteString.EMPTY);
     }
 
+    @ParameterizedTest(name = "returnsAsFollower={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsTheLastBodiesAfterANodesDamagedChunk(boolean returnsAsFollower) {
+        start(1, createUnwrittenState().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        List<String> keys = writeUnsentGap(5);
+        getWitness(Site.EAST).destroy();
+        firstPrimary.cutPower();
+        flipBit(firstPrimary, keys.get(2));
+
+        awaitPromotionAfter(returnsAsFollower ? () -> {} : firstPrimary::start);
+        stall.remove();
+        firstPrimary.start();
+        cluster.runFor(15_000);
+
+        assertThat(keys)
+                .filteredOn(key -> readPayout(key).getGapStatus() == GapStatus.UNRESOLVED)
+                .containsExactly(keys.get(2));
+    }
+
     @SeededTest
     void servesASnapshotWhenNoPeerHasThePrimarysDamagedChunk(long seed) {
         start(seed);

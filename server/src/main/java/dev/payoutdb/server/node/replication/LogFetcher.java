@@ -136,12 +136,15 @@ public final class LogFetcher {
                 this::fetch);
     }
 
-    /** Keeps an own copy that has its bodies, which may be the last ones, and otherwise replaces the uncommitted tail. */
+    /** Keeps an own copy that has its bodies, which may be the last ones, and removes only a tail of another epoch. */
     private void storeChunk(LogChunk chunk) {
         ShardLog log = context.getLog();
         long position = chunk.getFirstPosition();
         if (position <= log.getEnd().getPosition()) {
-            if (log.getEpochAt(position) == chunk.getEpoch() && !log.areBodiesMissing(position)) {
+            if (log.getEpochAt(position) == chunk.getEpoch()) {
+                if (log.areBodiesMissing(position)) {
+                    log.replaceChunk(chunk);
+                }
                 return;
             }
             LOG.info("Archiving the uncommitted log tail after position={}", position - 1);

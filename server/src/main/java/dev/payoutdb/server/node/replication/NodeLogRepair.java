@@ -10,6 +10,7 @@ import dev.payoutdb.storage.log.ShardLog.DamagedRange;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,12 +18,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs a node's log from the other nodes and the witnesses. Where no peer has a damaged chunk with its bodies, the
- * node trims it if it is applied, and otherwise archives the log from there on and catches up as any follower does.
+ * node trims it if it is applied, and otherwise takes its evidence as uncommitted. Without that too, it archives the log from
+ * there on, and catches up as any follower does.
  */
 public final class NodeLogRepair {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLogRepair.class);
     private static final long CHECK_INTERVAL_MS = 250;
     private static final int MAX_ATTEMPTS = 2;
+    private static final long WITNESS_TIMEOUT_MS = 20_000;
 
     /** Stops a running node, which cannot lower its committed position. Its next start does that. */
     public static final class RestartRequiredException extends RuntimeException {
@@ -39,6 +42,7 @@ public final class NodeLogRepair {
     private final LogServer logServer;
     private final ShardLog log;
     private final Runnable stepDown;
+    private final long createdAtMs;
 
     /** Null once the node has started. */
     private @Nullable Runnable startNode;
@@ -56,6 +60,7 @@ public final class NodeLogRepair {
         this.scope = scope;
         this.logServer = logServer;
         log = context.getLog();
+        createdAtMs = context.getMonotonicMs();
     }
 
     /** Runs {@code startNode} once no unapplied chunk is damaged. Until then, the node only serves its verified chunks. */
@@ -90,9 +95,7 @@ public final class NodeLogRepair {
         }
         running = log.hasDamage();
         if (running) {
-            LogRepair.Target target = new LogRepair.Target(scope, context.shard(), () -> log);
-            LogRepair.startAttempt(
-                    target, listSources(), ChunkRead.Content.RECORDS, failedAttemptCount, this::finishAttempt);
+            startAttempt(ChunkRead.Content.RECORDS, failedAttemptCount, this::finishRecordAttempt);
         } else {
             failedAttemptCount = 0;
         }
@@ -104,34 +107,82 @@ public final class NodeLogRepair {
                 .toList();
     }
 
-    private void finishAttempt(boolean allAnswered) {
-        running = false;
+    /** Where no peer has the bodies, the evidence alone keeps the later chunks, which may have the last copies of theirs. */
+    private void finishRecordAttempt(boolean allAnswered) {
         failedAttemptCount++;
-        // A node that has lost its state loads a snapshot only after its start.
-        if (log.hasDamage()
-                && (startNode != null || !context.getState().isReloading())
-                && (allAnswered || failedAttemptCount >= MAX_ATTEMPTS)) {
+        if (!log.hasDamage() || !mayShortenLog() || (!allAnswered && failedAttemptCount < MAX_ATTEMPTS)) {
+            finishAttempt();
+            return;
+        }
+        Optional<DamagedRange> unapplied = findUnappliedDamage();
+        if (unapplied.isEmpty()) {
+            removeDamage();
+            return;
+        }
+        uncommitRange(unapplied.get());
+        startAttempt(ChunkRead.Content.EVIDENCE, 0, _ -> {
+            if (awaitsWitness()) {
+                finishAttempt();
+            } else {
+                removeDamage();
+            }
+        });
+    }
+
+    private void startAttempt(ChunkRead.Content content, int timeoutDoublings, Consumer<Boolean> onFinished) {
+        LogRepair.startAttempt(
+                new LogRepair.Target(scope, context.shard(), () -> log),
+                listSources(),
+                content,
+                timeoutDoublings,
+                onFinished);
+    }
+
+    /** A node that has lost its state loads a snapshot only after its start. */
+    private boolean mayShortenLog() {
+        return startNode != null || !context.getState().isReloading();
+    }
+
+    /** Returns whether the start waits for a silent witness, which may have the evidence. */
+    private boolean awaitsWitness() {
+        return startNode != null
+                && context.getMonotonicMs() - createdAtMs < WITNESS_TIMEOUT_MS
+                && !context.getWitnesses("").stream()
+                        .allMatch(witness -> context.messenger().hasRepliedWithin(witness, WITNESS_TIMEOUT_MS));
+    }
+
+    private void removeDamage() {
+        if (mayShortenLog()) {
             findUnappliedDamage().ifPresent(this::truncateBefore);
             log.findDamage(0).ifPresent(range -> trimPosition = range.endPosition());
         }
+        finishAttempt();
+    }
+
+    private void finishAttempt() {
+        running = false;
         if (startNode == null) {
             context.stateMachine().commitThrough(0);
         }
         startNodeIfReady();
     }
 
-    private void truncateBefore(DamagedRange range) {
+    private void uncommitRange(DamagedRange range) {
         if (startNode == null) {
             if (range.afterPosition() < log.getCommittedPosition()) {
                 throw new RestartRequiredException(range);
             }
             stepDown.run();
         }
+        log.markCommitted(Math.min(log.getCommittedPosition(), range.afterPosition()));
+    }
+
+    private void truncateBefore(DamagedRange range) {
+        uncommitRange(range);
         LOG.warn(
                 "No peer has the damaged chunks after position={}, so the log is archived from there",
                 range.afterPosition());
         log.archiveAfter(range.afterPosition());
-        log.markCommitted(Math.min(log.getCommittedPosition(), range.afterPosition()));
         log.truncateAfter(range.afterPosition());
     }
 
