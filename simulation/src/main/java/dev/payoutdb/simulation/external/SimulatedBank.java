@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,18 +137,25 @@ public final class SimulatedBank {
 
     /** Logs the return of the payment of {@code idempotencyKey}, if it is paid and has not been returned. */
     public void returnPayout(String idempotencyKey, String code) {
+        returnPayout(idempotencyKey, code, request -> request);
+    }
+
+    /** As {@link #returnPayout(String, String)}, with the content that {@code change} gives. Another payment counts as no return. */
+    public void returnPayout(String idempotencyKey, String code, Function<PayoutRequest, PayoutRequest> change) {
         Receipt paid = findReceipt(idempotencyKey);
         if (paid != null && !paid.getDeclined() && !returnsByKey.containsKey(idempotencyKey)) {
             world.trace().recordEvent("bank.return", idempotencyKey);
             Receipt returned = BankProvider.createReturn(
-                    Protos.parse(PayoutRequest.parser(), paid.getBody()),
+                    change.apply(Protos.parse(PayoutRequest.parser(), paid.getBody())),
                     "r" + arrivals.size(),
                     paid.getReceiptId(),
                     code);
             arrivals.add(new Arrival(
                     returned,
                     Math.max(world.scheduler().getNowMs(), arrivals.getLast().visibleAtMs())));
-            returnsByKey.put(idempotencyKey, arrivals.getLast());
+            if (returned.getPaymentHash().equals(paid.getPaymentHash())) {
+                returnsByKey.put(idempotencyKey, arrivals.getLast());
+            }
         }
     }
 

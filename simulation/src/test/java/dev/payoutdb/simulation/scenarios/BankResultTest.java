@@ -60,4 +60,22 @@ class BankResultTest extends Scenario {
         runUntil("both writes are answered", () -> results.size() == 2);
         assertThat(results).filteredOn(Result.Success.class::isInstance).hasSize(1);
     }
+
+    @SeededTest
+    void permitsAReplacementAfterAWholeReturnOnly(long seed) {
+        start(seed);
+        List<String> keys = writePayouts(2);
+        keys.forEach(key -> awaitState(key, PayoutState.PAID));
+        bank.returnPayout(keys.getFirst(), "R02");
+        bank.returnPayout(
+                keys.getLast(),
+                "R02",
+                request -> request.toBuilder()
+                        .setAmountMinor(request.getAmountMinor() / 2)
+                        .build());
+        write(createSession(), Reissues.createRequest(awaitPayout(keys.getFirst(), StoredPayout::hasBankReturn)));
+        StoredPayout partlyReturned = awaitPayout(keys.getLast(), StoredPayout::getConflictOpen);
+        assertThat(partlyReturned.getState()).isEqualTo(PayoutState.PAID);
+        assertError(tryWrite(createSession(), Reissues.createRequest(partlyReturned)), ErrorCode.INVALID_REQUEST);
+    }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
@@ -21,8 +20,8 @@ class LostReplacementTest extends ForcedScenario {
         payAndLoseEast(replacement);
         write(createSession(), original);
         operator.resolve(awaitState(original.getIdempotencyKey(), PayoutState.UNCERTAIN), PayoutState.CANCELLED);
-        StoredPayout cancelled = awaitState(original.getIdempotencyKey(), PayoutState.CANCELLED);
-        assertThat(cancelled.getReplacedBy()).isEqualTo(replacement.getIdempotencyKey());
+        cluster.runFor(2_000);
+        assertThat(readPayout(original.getIdempotencyKey()).getReplacedBy()).isEqualTo(replacement.getIdempotencyKey());
         assertError(
                 tryWrite(
                         createSession(),

@@ -91,7 +91,14 @@ final class ReceiptVerifier {
             if ((payout != null || isBeingReconstructed)
                     && receipt.getInvalidReason().isEmpty()
                     && !receipt.getReturnedReceiptId().isEmpty()) {
-                returns.add(receipt);
+                if (payout != null && returnsOtherContent(receipt, payout)) {
+                    outcome.addConflicts(ReceiptConflicts.create(
+                            receipt,
+                            "receipt_id=%s returns receipt_id=%s with another amount or other content."
+                                    .formatted(receipt.getReceiptId(), receipt.getReturnedReceiptId())));
+                } else {
+                    returns.add(receipt);
+                }
                 continue;
             }
             Contradiction.Builder contradiction;
@@ -123,6 +130,13 @@ final class ReceiptVerifier {
         }
         returns.forEach(this::appendReturn);
         return contradictionCount;
+    }
+
+    /** A partial return must not permit a replacement for the whole amount. */
+    private boolean returnsOtherContent(Receipt returned, StoredPayoutOrBuilder payout) {
+        String ownReceiptId = unappliedReceiptIds.getOrDefault(returned.getIdempotencyKey(), payout.getReceiptId());
+        return returned.getReturnedReceiptId().equals(ownReceiptId)
+                && !PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), returned);
     }
 
     private void appendReturn(Receipt returned) {
