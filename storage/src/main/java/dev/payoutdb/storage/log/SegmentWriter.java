@@ -100,6 +100,11 @@ final class SegmentWriter {
         }
         file.write(group.address() - segment.getStartAddress(), group.bytes().duplicate());
         file.sync();
+        if (file.getSize() < fileSize) {
+            // The file was truncated while open. The durable group now marks any hole before it, so its size need not.
+            writeZeros(file, fileSize - 1, fileSize);
+            file.sync();
+        }
     }
 
     /** Extends the file well before the entries reach its end, so that the extension rarely needs an fsync of its own. */

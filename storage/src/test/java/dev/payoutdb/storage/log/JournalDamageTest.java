@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -71,6 +72,31 @@ class JournalDamageTest {
         assertThat(store.getDamageCount()).isEqualTo(1);
         assertThat(repairAndReopen())
                 .isEqualTo(histories.stream().map(List::getLast).toList());
+    }
+
+    @Test
+    void repairOfASegmentThatWasTruncatedWhileOpenSurvivesARestart() {
+        random = new Random(1);
+        segmentBytes = 1 << 20;
+        openStore();
+        store.getLog(0).setMetadata(ByteString.copyFromUtf8("first"));
+        store.close();
+        openStore();
+        store.getLog(0).setMetadata(ByteString.copyFrom(new byte[1_000]));
+        store.sync(() -> {});
+        runVerificationPass();
+        disk.openFile(disk.listSegments().getLast()).truncate(500);
+
+        runVerificationPass();
+        assertThat(store.getDamageCount()).isPositive();
+        store.getLog(0).setMetadata(ByteString.copyFromUtf8("last"));
+        store.completeRepair();
+        runVerificationPass();
+        store.close();
+        openStore();
+
+        assertThat(store.getDamageCount()).isZero();
+        assertThat(store.getLog(0).mayHaveLostChanges()).isFalse();
     }
 
     @ParameterizedTest(name = "seed={0}")
