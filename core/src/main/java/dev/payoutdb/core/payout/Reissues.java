@@ -34,6 +34,14 @@ public final class Reissues {
                 : PayoutOutcomes.findReplacementRefusal(original);
     }
 
+    /** Returns whether {@code payout} is an unresolved reissue. No client has its request, but the payout that it replaces may. */
+    public static boolean isUnresolvedReissue(StoredPayout payout) {
+        return payout.getBody().isEmpty()
+                && payout.getEvidence()
+                        .getIdempotencyKey()
+                        .equals(deriveKey(payout.getEvidence().getReplaces()));
+    }
+
     public static PayoutRequest createRequest(StoredPayout original) {
         String originalKey = original.getEvidence().getIdempotencyKey();
         return Protos.parse(PayoutRequest.parser(), original.getBody()).toBuilder()

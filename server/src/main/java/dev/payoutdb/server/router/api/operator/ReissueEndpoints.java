@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ReadOptions;
+import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.ApiLimits;
@@ -16,6 +17,8 @@ import dev.payoutdb.server.router.api.http.Item;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -64,12 +67,53 @@ public final class ReissueEndpoints {
                     List<Item<StoredPayout>> originals =
                             response.results().stream().map(Item::from).toList();
                     exchange.reserveLargePayouts(Item.getValues(originals).stream());
-                    submitReissues(
+                    borrowBodies(
                             exchange,
-                            originals.stream()
-                                    .map(original -> createSubmission(exchange, original))
-                                    .toList(),
-                            continuation);
+                            originals,
+                            completed -> submitReissues(
+                                    exchange,
+                                    completed.stream()
+                                            .map(original -> createSubmission(exchange, original))
+                                            .toList(),
+                                    continuation));
+                }));
+    }
+
+    /** Gives each unresolved reissue the body of the payout that it replaces, which differs only in the keys. */
+    private void borrowBodies(
+            Exchange exchange,
+            List<Item<StoredPayout>> originals,
+            Exchange.Continuation<List<Item<StoredPayout>>> continuation) {
+        List<String> sourceKeys = Item.getValues(originals).stream()
+                .filter(Reissues::isUnresolvedReissue)
+                .map(payout -> payout.getEvidence().getReplaces())
+                .toList();
+        if (sourceKeys.isEmpty()) {
+            exchange.run(() -> continuation.accept(originals));
+            return;
+        }
+        router.readPayouts(
+                sourceKeys,
+                new ReadOptions(exchange.getToken(), OptionalLong.of(0)),
+                exchange.createCallback(response -> {
+                    Iterator<Result<StoredPayout>> sources = response.results().iterator();
+                    List<Item<StoredPayout>> completed = new ArrayList<>();
+                    for (Item<StoredPayout> original : originals) {
+                        StoredPayout payout = original.value();
+                        if (payout != null && Reissues.isUnresolvedReissue(payout)) {
+                            Item<StoredPayout> source = Item.from(sources.next());
+                            completed.add(
+                                    source.problem() != null
+                                            ? source
+                                            : Item.succeed(payout.toBuilder()
+                                                    .setBody(source.getOrThrow().getBody())
+                                                    .build()));
+                        } else {
+                            completed.add(original);
+                        }
+                    }
+                    exchange.reserveLargePayouts(Item.getValues(completed).stream());
+                    continuation.accept(completed);
                 }));
     }
 
