@@ -259,7 +259,6 @@ final class ReceiptVerifier {
         }
         StoredPayoutOrBuilder original = state.findPayoutView(request.getReplaces());
         if (original == null) {
-            unexplained.appendReplacedKey(receipt, PROVIDER_SOURCE);
             // The lost payout may itself have been a replacement, and nothing names the payouts before it.
             appendContradiction(
                     createContradiction(

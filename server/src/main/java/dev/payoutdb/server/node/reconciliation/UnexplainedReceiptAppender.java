@@ -23,11 +23,6 @@ final class UnexplainedReceiptAppender {
     void appendUnknownKey(Receipt receipt, String source) {
         Kind kind = receipt.getInvalidReason().isEmpty() ? Kind.UNKNOWN_KEY : Kind.INVALID;
         appendFinding(receipt.getIdempotencyKey(), kind, receipt, source);
-        appendReplacedKey(receipt, source);
-    }
-
-    /** Stops the key that {@code receipt} replaces, if there is one. */
-    void appendReplacedKey(Receipt receipt, String source) {
         String replacedKey =
                 Protos.parse(PayoutRequest.parser(), receipt.getBody()).getReplaces();
         if (!replacedKey.isEmpty() && receipt.getReturnedReceiptId().isEmpty()) {

@@ -40,7 +40,7 @@ final class RecordApplier {
         results = new ResultTransitions(state, updater);
         cancellations = new CancellationTransitions(state, updater);
         outbox = new OutboxTransitions(state, updater, results);
-        unexplained = new UnexplainedReceiptTransitions(state, updater, results);
+        unexplained = new UnexplainedReceiptTransitions(state, results);
         ledgers = new LedgerTransitions(state, updater, outbox);
     }
 

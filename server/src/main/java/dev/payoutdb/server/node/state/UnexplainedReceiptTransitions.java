@@ -17,11 +17,9 @@ final class UnexplainedReceiptTransitions {
             Receipt.newBuilder().setReceiptId("unidentified").build();
 
     private final ShardState state;
-    private final PayoutUpdater updater;
     private final ResultTransitions results;
 
-    UnexplainedReceiptTransitions(ShardState state, PayoutUpdater updater, ResultTransitions results) {
-        this.updater = updater;
+    UnexplainedReceiptTransitions(ShardState state, ResultTransitions results) {
         this.state = state;
         this.results = results;
     }
@@ -59,16 +57,12 @@ final class UnexplainedReceiptTransitions {
     private void applyToPayout(UnexplainedReceipt finding, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.findPayoutView(finding.getIdempotencyKey());
         Receipt receipt = finding.getReceipt();
-        if (payout == null) {
+        if (payout == null
+                || (receipt.equals(UNIDENTIFIED_RECEIPT)
+                        && !payout.getReplacedBy().isEmpty())) {
             return;
         }
-        if (finding.getKind() == Kind.UNKNOWN_REPLACEMENT && isReplacedBy(payout, receipt.getIdempotencyKey())) {
-            updater.update(payout, stamp, row -> row.setReplacedBy(receipt.getIdempotencyKey()));
-        } else if (receipt.equals(UNIDENTIFIED_RECEIPT)
-                && !payout.getReplacedBy().isEmpty()) {
-            return;
-        } else if (finding.getKind() != Kind.INVALID
-                && !receipt.getReturnedReceiptId().isEmpty()) {
+        if (finding.getKind() != Kind.INVALID && !receipt.getReturnedReceiptId().isEmpty()) {
             results.applyReturn(
                     PayoutReturn.newBuilder()
                             .setIdempotencyKey(finding.getIdempotencyKey())
@@ -82,22 +76,6 @@ final class UnexplainedReceiptTransitions {
         } else if (payout.getReceiptId().isEmpty() || !payout.getReceiptId().equals(receipt.getReceiptId())) {
             results.applyConflict(createConflict(finding), stamp);
         }
-    }
-
-    /** Returns whether {@code replacementKey} was reconstructed as the replacement of the withheld {@code payout}. */
-    private boolean isReplacedBy(StoredPayoutOrBuilder payout, String replacementKey) {
-        StoredPayoutOrBuilder replacement = state.findPayoutView(replacementKey);
-        return replacement != null
-                && payout.getState() != PayoutState.PENDING
-                && payout.getReplacedBy().isEmpty()
-                && replacement
-                        .getEvidence()
-                        .getReplaces()
-                        .equals(payout.getEvidence().getIdempotencyKey())
-                && replacement
-                        .getEvidence()
-                        .getAccountId()
-                        .equals(payout.getEvidence().getAccountId());
     }
 
     /** A finding without an account is from a gateway's disk, which alone proves no payment. */
