@@ -33,8 +33,6 @@ final class ReceiptReader {
     /** Scans run beside payouts, whose acknowledgements wait for each slice. */
     private static final int SCAN_SLICE_RECEIPTS = 500;
 
-    private static final BiConsumer<ReceiptPage, Runnable> CONTINUE = (_, next) -> next.run();
-
     private final ShardContext context;
     private final AdaptiveTimeout providerTimeout = new AdaptiveTimeout(PROVIDER_TIMEOUT_MS);
     private final Scope scope;
@@ -110,7 +108,7 @@ final class ReceiptReader {
 
     /** Reads the store of {@code gateway}. {@code onFinished} learns whether it was read to its end. */
     void readStore(String gateway, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        new Transfer(() -> gateway, onPage, CONTINUE, onFinished).requestPage(read, 1);
+        new Transfer(() -> gateway, onPage, (_, next) -> next.run(), onFinished).requestPage(read, 1);
     }
 
     /** Reads from the provider in force. {@code onFinished} learns whether every page was read. */
@@ -120,7 +118,7 @@ final class ReceiptReader {
 
     /** Reads from the bank of {@code provider}, through any gateway that has it. No other bank answers in its place. */
     void readProvider(String provider, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        scanProvider(provider, read, onPage, CONTINUE, onFinished);
+        scanProvider(provider, read, onPage, (_, next) -> next.run(), onFinished);
     }
 
     /** As {@link #readProvider}. After each page's receipts, {@code onPageEnd} gets the page and the action that continues. */
