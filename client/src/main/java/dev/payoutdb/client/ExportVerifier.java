@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -39,11 +38,7 @@ final class ExportVerifier {
 
     ExportVerifier(Export.Format format) {
         this.format = format;
-        try {
-            digest = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException error) {
-            throw new IllegalStateException("Every JVM must provide SHA-256", error);
-        }
+        digest = Digests.createSha256();
     }
 
     /** Returns the count of lines that the first {@code length} bytes complete. */

@@ -5,7 +5,6 @@ import dev.payoutdb.client.model.PayRun;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ final class ManifestRegistration {
         this.path = path;
         this.keys = keys;
         // A sum does not depend on the order of the rows.
-        MessageDigest sha256 = createSha256();
+        MessageDigest sha256 = Digests.createSha256();
         BigInteger sum = BigInteger.ZERO;
         long count = 0;
         for (String key : keys) {
@@ -48,14 +47,6 @@ final class ManifestRegistration {
         }
         digest = sum.mod(BigInteger.ONE.shiftLeft(DIGEST_BITS)).toString(16);
         keyCount = count;
-    }
-
-    private static MessageDigest createSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException error) {
-            throw new IllegalStateException("Every Java platform has SHA-256", error);
-        }
     }
 
     ManifestResult registerKeys(boolean addKeys) {

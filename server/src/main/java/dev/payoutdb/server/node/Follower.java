@@ -86,7 +86,7 @@ final class Follower implements NodeRole {
         return isNewEpoch;
     }
 
-    /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind to stand. */
+    /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind for promotion. */
     private Optional<String> selectSource() {
         List<String> peers = context.getPeerNodes();
         if (suspectsPrimary() && isBehindEvidence.getAsBoolean() && !peers.isEmpty()) {

@@ -120,7 +120,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         NodeMetrics.register(context.environment().metrics(), this::getStatus, context, nodeScope);
         becomeFollower();
         reads.start();
-        context.stateMachine().commitThrough(0);
+        context.stateMachine().applyCommitted();
         nodeScope.repeat(MAINTENANCE_INTERVAL_MS, this::runMaintenance);
     }
 
@@ -259,7 +259,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
             case SWITCHOVER_OFFER -> receiveOffer(envelope.getSwitchoverOffer());
             case STATUS_QUERY, PULL ->
-                statusPublisher.answer(peer, envelope, role instanceof Primary primary ? primary : null);
+                statusPublisher.sendStatus(peer, envelope, role instanceof Primary primary ? primary : null);
             case CLAIM_REQUEST, WRITE_REQUEST -> WriteHandler.refuse(context, peer, envelope, WriteStatus.NOT_PRIMARY);
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
             case WITNESS_STATUS,

@@ -354,7 +354,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .anyMatch(name -> !name.equals(witness.getName()) && !bodyRecovery.isSearched(name));
     }
 
-    /** A witness with room also keeps what a lagging replica lacks, so that it can stand if the standby is lost too. */
+    /** A witness with room also keeps what a lagging replica lacks, so that it can be promoted if the standby is lost too. */
     @Override
     public long getTrimPosition(WitnessLink witness) {
         if (!active) {

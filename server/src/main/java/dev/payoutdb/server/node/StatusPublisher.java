@@ -26,7 +26,7 @@ final class StatusPublisher {
     }
 
     /** {@code primary} is this node's role, if it has that one. */
-    void answer(String peer, Envelope request, @Nullable Primary primary) {
+    void sendStatus(String peer, Envelope request, @Nullable Primary primary) {
         lastQueryAtMs.put(peer, context.getMonotonicMs());
         if (primary == null || !request.getStatusQuery().getConfirmEpoch()) {
             sendReply(peer, request, statusSource.get());

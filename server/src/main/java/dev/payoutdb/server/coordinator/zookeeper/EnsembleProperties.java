@@ -34,7 +34,7 @@ final class EnsembleProperties {
         values.put("jmx.log4j.disable", true);
 
         values.put("dataDir", config.dataDirectory().toAbsolutePath());
-        // An empty member neither votes nor stands until it has synced, unless it was formatted.
+        // An empty member takes no part in elections until it has synced, unless it was formatted.
         values.put("db.autocreate", false);
         values.put("preAllocSize", 1024);
         values.put("standaloneEnabled", false);

@@ -281,7 +281,7 @@ public final class WitnessQuorum {
         completedHeartbeat++;
         lastHeartbeatAtMs = context.getMonotonicMs();
         if (isLate) {
-            // After a pause the witnesses are close to reporting silence, so the news cannot wait for the next round.
+            // After a pause the witnesses are close to reporting silence, so send completedHeartbeat at once.
             replicate();
         }
     }

@@ -145,7 +145,7 @@ public final class Candidacy {
         }
     }
 
-    /** Seals the witnesses. Repeated, this is also the heartbeat that keeps other nodes from standing. */
+    /** Seals the witnesses. Repeated, this is also the heartbeat that suppresses other nodes' candidacies. */
     private void sendSeals() {
         Seal seal = Seal.newBuilder()
                 .setGrant(grant)

@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when this node stands for promotion. While the primary's heartbeats complete, it sends nothing. Otherwise it
- * surveys the witnesses, and stands when two of them report silence and a seal quorum answers.
+ * Decides when this node starts a candidacy. While the primary's heartbeats complete, it sends nothing. Otherwise it
+ * surveys the witnesses, and starts one when two of them report silence and a seal quorum answers.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -100,7 +100,7 @@ public final class FailureDetector {
         pollIfSuspected();
     }
 
-    /** Returns whether this node must catch up from a peer before it can stand. */
+    /** Returns whether this node must catch up from a peer before it can start a candidacy. */
     public boolean isBehindEvidence() {
         return behindEvidence;
     }
@@ -139,8 +139,8 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
-        boolean mayStandUnasked = host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs;
-        if (plan == null && mayStandUnasked && restores.isBackupDue(statuses)) {
+        boolean mayStartCandidacy = host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs;
+        if (plan == null && mayStartCandidacy && restores.isBackupDue(statuses)) {
             plan = PromotionPlan.createAutomatic(PromotionCause.FORCED_FAILOVER);
         }
         if (plan == null || !plan.isForced()) {
@@ -156,7 +156,7 @@ public final class FailureDetector {
                 return;
             }
         }
-        if (plan == null && mayStandUnasked) {
+        if (plan == null && mayStartCandidacy) {
             plan = findAutomaticPlan(statuses);
         }
         if (plan != null && survey.hasCurrentRecord() && preconditions.areMet(plan, statuses)) {
@@ -170,7 +170,7 @@ public final class FailureDetector {
                 && !context.getState().getHeader().hasRestoredFrom()) {
             warnedAtMs = context.getMonotonicMs();
             LOG.warn(
-                    "Cannot stand: the witnesses' evidence after position={} does not continue this node's position={}. Start a node that is further ahead. A forced failover would lose the records in between.",
+                    "Cannot start a candidacy: the witnesses' evidence after position={} does not continue this node's position={}. Start a node that is further ahead. A forced failover would lose the records in between.",
                     evidence.getBase().getPosition(),
                     context.getCommitted().getPosition());
         }

@@ -4,7 +4,7 @@ import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PromotionCause;
 
 /**
- * Why a node stands for promotion.
+ * Why a node starts a candidacy.
  *
  * @param witnessGroup for a forced failover, the group to install, or empty for the present one
  */

@@ -159,13 +159,13 @@ public final class Reconciler implements StateListener {
         // The gateways' latest reports may settle what is uncertain, and spare a lookup.
         commitLog.awaitApplied(
                 state.getHeader().getUncertainCount() > 0 ? commitLog.getEndPosition() : fencedPosition,
-                () -> stores.reconstruct(getUnreconciled(), this::askProvider));
+                () -> stores.reconstruct(getUnreconciled(), this::queryProvider));
     }
 
-    private void askProvider() {
-        boolean hasQuestions = state.getHeader().getUncertainCount() > 0
+    private void queryProvider() {
+        boolean needsProviderLookup = state.getHeader().getUncertainCount() > 0
                 || getUnreconciled().stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0);
-        if (!hasQuestions) {
+        if (!needsProviderLookup) {
             commitResult();
             return;
         }

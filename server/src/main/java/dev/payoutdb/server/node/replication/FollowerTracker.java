@@ -158,10 +158,10 @@ public final class FollowerTracker {
             return context.getLog().getCommittedPosition();
         }
         LogPoint durable = getReport(node).getDurable();
-        // Until it has a record of the last forced epoch, a follower may yet find that it has diverged, and discard
-        // all.
-        boolean isLasting = durable.getEpoch() >= leadership.shardRecord().getForcedEpoch();
-        return isLasting && context.getState().checkToken(durable) instanceof TokenCheck.Reached
+        // Until it has a record of the last forced epoch, a follower may have diverged and discard its log.
+        boolean hasReachedForcedEpoch =
+                durable.getEpoch() >= leadership.shardRecord().getForcedEpoch();
+        return hasReachedForcedEpoch && context.getState().checkToken(durable) instanceof TokenCheck.Reached
                 ? durable.getPosition()
                 : 0;
     }

@@ -162,7 +162,7 @@ public final class NodeLogRepair {
     private void finishAttempt() {
         running = false;
         if (startNode == null) {
-            context.stateMachine().commitThrough(0);
+            context.stateMachine().applyCommitted();
         }
         startNodeIfReady();
     }

@@ -104,7 +104,7 @@ public final class StateMachine {
             return false;
         }
         applyLimit = position;
-        commitThrough(0);
+        applyCommitted();
         return true;
     }
 
@@ -151,7 +151,7 @@ public final class StateMachine {
                 (afterPosition, maxBytes) -> afterPosition < getApplyEndPosition()
                         ? log.read(afterPosition, getApplyEndPosition(), maxBytes)
                         : List.of(),
-                () -> commitThrough(0));
+                this::applyCommitted);
     }
 
     public ShardState getState() {
@@ -163,6 +163,11 @@ public final class StateMachine {
         if (position > log.getCommittedPosition()) {
             log.markCommitted(position);
         }
+        applyCommitted();
+    }
+
+    /** Applies the committed records that the state lacks, unless a slice is already scheduled. */
+    public void applyCommitted() {
         if (!applyScheduled) {
             applySlice();
         }
@@ -342,12 +347,7 @@ public final class StateMachine {
         List<Runnable> waiters = List.copyOf(idleWaiters);
         idleWaiters.clear();
         waiters.forEach(Runnable::run);
-        commitThrough(0);
-    }
-
-    /** Returns the position up to which the store has the state, although perhaps not durably. */
-    public long getWrittenPosition() {
-        return writtenPosition;
+        applyCommitted();
     }
 
     /** Discards the log up to {@code position}, as far as the durable state makes it unnecessary. */
@@ -387,7 +387,7 @@ public final class StateMachine {
         state.finishReload();
         alignLog();
         List.copyOf(state.getListeners()).forEach(StateListener::onApplied);
-        commitThrough(0);
+        applyCommitted();
     }
 
     public void stop() {
