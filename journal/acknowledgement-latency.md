@@ -9,10 +9,10 @@ hot shard. We suspected timers, the group commit, hops to the other region, and 
 ## Each hop
 
 A temporary patch on `71773fe` timed every step, for 30 s of `bench load`. The machine was shared, at a load average of
-25. The first case is 2 shards with the user's 300 payouts and 5,000 reads a second each. The second is one shard with
+25. The first case is 2 shards with the target load of 300 payouts and 5,000 reads a second each. The second is one shard with
 12,000 single payouts a second, in the best of three periods. Milliseconds, p50 / p99:
 
-| Step | The user's load | Hot shard |
+| Step | The target load | Hot shard |
 |---|---|---|
 | A record waits for the group commit | 1.2 / 3.3 | 1.8 / 5.8 |
 | The primary's fsync, in parallel with the witnesses | 0.7 / 2.6 | 0.8 / 5.0 |
@@ -26,13 +26,13 @@ A temporary patch on `71773fe` timed every step, for 30 s of `bench load`. The m
 | All payouts, at the client, over the whole run | 34.0 / 47.6 | 43.3 / 141.3 |
 
 The suspicions were wrong. No write waits for a timer other than the group commit's, none leaves the region, and a
-primary gives reads slices of at most a few milliseconds. At the user's load a commit is 4 ms above its floor, in four
+primary gives reads slices of at most a few milliseconds. At the target load a commit is 4 ms above its floor, in four
 parts of about 1 ms: the group commit, the fsync, the latency proxy, and the router's hop. A batch waits for the slowest
 of its shards, twice, so its tail grows with their number.
 
 **The hot shard's tail is the primary's collector.** It allocated 11.6 KB a payout, and promoted 9 MiB in each young
 collection, which took 10 to 20 ms every 0.4 s. A full collection of 40 to 90 ms followed every 8.5 s. That is 1% of the
-time, which is the p99. At the user's load a young collection took 3 ms every 7 s. See [the state](shard-state.md).
+time, which is the p99. At the target load a young collection took 3 ms every 7 s. See [the state](shard-state.md).
 
 ## Attempts
 
@@ -43,7 +43,7 @@ virtual time, with 8 shards. Milliseconds, p50 / p99 for three seeds:
 |---|---|---|---|---|
 | Acknowledgement | 33 / 47–50 | 32 / 46–49 | 31 / 45–47 | 30 / 44–46 |
 
-1 ms gains 2 ms. By calculation it doubles a shard's rounds at the user's load, and a witness's CPU time goes with
+1 ms gains 2 ms. By calculation it doubles a shard's rounds at the target load, and a witness's CPU time goes with
 rounds, not with payouts. Two runs with real processes, at a load average of 40, showed only the machine's noise.
 
 **A larger young generation for witnesses (not kept).** A batch passes up to eight witnesses, so we expected fewer pauses
@@ -77,6 +77,6 @@ long-running cluster's by nothing.
 
 ## What remains
 
-On one machine, two shards at the user's load meet the goal. On separate machines the p99 was 214 ms, and
+On one machine, two shards at the target load meet the goal. On separate machines the p99 was 214 ms, and
 [their network alone](separate-machines.md#scaling) takes 38 ms at the median. The hot shard's full collections
 have since been [nearly removed](cpu-per-payout.md#attempts).

@@ -231,7 +231,7 @@ Four files of 6 million rows took 165, 184, 167 and 221 s with `-Xmx256m`, at a 
 | The second run of a payroll reported `0 new, 1,900,138 replayed`, although it paid them all. It did not mention uncertain rows, which it cannot pay. | `pay` counts both. |
 | With the bank unreachable, `status` showed a problem, and the console only a warning about processes. Their thresholds for lag and witness capacity also differed. | The console has the same problem and thresholds. |
 | The console had no step for the accounts that a forced ledger withholds. | It lists those accounts. |
-| An independent audit found that one invalid receipt in the provider's log made `audit` retry for 120 s and report nothing. A null key crashed it. | It is the finding `invalid_receipt`, and the audit goes on. The timings above precede this decoder. |
+| A model's audit found that one invalid receipt in the provider's log made `audit` retry for 120 s and report nothing. A null key crashed it. | It is the finding `invalid_receipt`, and the audit goes on. The timings above precede this decoder. |
 | The console cannot withhold keys or release accounts. | It names the command. |
 | Nine of the 22 alerts were not in the runbook. | Each has a row. |
 | Nothing printed the console's URL. | `cluster up` does. |

@@ -107,7 +107,7 @@ keeps those rows in 32 MiB outside the heap, written through, in buckets of 512 
 follower's time and 10% of the primary's. RocksDB's own row cache was rejected without a trial: it is consulted for each file,
 and every compaction empties it. The cache holds about 500,000 accounts with short IDs, so the benchmark's 200,000 flatter it.
 A shard of 750,000 uniform accounts should hit two thirds of the time; that was not measured. To pay for it, the block cache
-went from 32 to 16 MiB and a memtable from 24 to 16 MiB. At the user's load, after a bulk load of 750,000 payouts, the largest
+went from 32 to 16 MiB and a memtable from 24 to 16 MiB. At the target load, after a bulk load of 750,000 payouts, the largest
 node had 502 MiB at the start and 500 MiB after four minutes (busy). Its peak over the whole run was 578 MiB.
 
 **Packed rows (kept).** A generation held about 20 objects for each payout for 2 to 4 s, so all were promoted. A payout

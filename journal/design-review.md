@@ -1,6 +1,6 @@
 # Design review
 
-The code had three readings, none by its authors. Faults at the libraries' boundaries are in
+Models that had not written the code read it three times. Faults at the libraries' boundaries are in
 [library-assumptions.md](library-assumptions.md).
 
 | Read | Not read |

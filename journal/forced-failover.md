@@ -45,7 +45,7 @@ would have sent again. The forced ledger now keeps such keys, and a later payout
 an invalid record cannot be trusted, so every forced shard gets it. In a
 lookup an invalid record is ignored, except that it prevents the proof by the provider's bound.
 
-The first version had two bugs, because its test had one shard and one failover. A review found that the forced scan routed an
+The first version had two bugs, because its test had one shard and one failover. A model's review found that the forced scan routed an
 invalid record by its empty account, so all shards but one ignored it and sent the payout again (`63f5481`). Invalid receipts
 were then added to the random runs, where seeds 304339 and 304889 showed that a later primary listed the settled contradictions
 again in its own ledger. They now stay in the open forced ledger.

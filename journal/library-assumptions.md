@@ -1,7 +1,7 @@
 # Library assumptions and a safety review
 
 The simulation replaces the network, the disk, ZooKeeper, RocksDB and the HTTP client with models. It cannot show that a
-model is wrong, or that a message outgrows its limit. So the code was read against the libraries' sources, and along
+model is wrong, or that a message outgrows its limit. So an AI model read the code against the libraries' sources, and along
 every path on which a payout can be sent twice, lost or shown wrongly.
 
 ## Assumptions

@@ -200,8 +200,8 @@ a clock step, a send before the sign-off under clock faults, and a late resume.
 
 ## Changes to the checks
 
-A second reader found the three changes of the audit of 0.2.0 weaker than necessary, by planting errors that they missed. All three
-were tightened, and that reader confirmed it.
+A second model found the three changes of the audit of 0.2.0 weaker than necessary, by planting errors that they missed. All three
+were tightened, and that model confirmed it.
 
 - The order check again compares requests that began 0.2 s apart, beside those that had been answered.
 - In withheld runs, only the forced ledger and later ones may list contradictions, and only for the damaged receipts and their chains.
@@ -210,9 +210,9 @@ were tightened, and that reader confirmed it.
 The later pass changed these.
 
 - Under clock faults, P4 takes a promotion's time from the first poll that shows it, up to 0.63 s late, and a sign-off's time from its
-  request. An arrival from the old epoch in that delay is not seen. One from the new epoch is, as the second reader asked.
+  request. An arrival from the old epoch in that delay is not seen. One from the new epoch is, as the second model asked.
 - The lower bound of `payouts_at_risk` took a stall of one node for a stall of all, and raised 695 false flags. Such a stall now counts
-  while that node is the standby. A second reader found that sound.
+  while that node is the standby. A second model found that sound.
 - After finding 18, its scenario was first judged wrong and split, so that the stopped node returned after 8 s. That was withdrawn:
   the scenario again requires a promotion without that node, and then starts it so that the record can be checked.
 - Two security runs ended in errors of the probes. The first omitted the transport's preamble, so every port refused it, which only

@@ -99,7 +99,7 @@ router. The no-lag columns of `router-overload` are its overload. `replays` has 
 
 What the table shows:
 
-- At the user's load, the primary could serve every read without any protection. The stream's gain there is headroom, and
+- At the target load, the primary could serve every read without any protection. The stream's gain there is headroom, and
   the tail: without it, the p99 of a read with a budget of 1 s or more was 74 to 77 ms during the stall, against 5 to 17.
 - At five times the load, an unprotected primary still answers everything, but the acknowledgement's p99 during the stall
   is 233 to 281 ms. The limit alone makes that 71 to 79 ms, and leaves up to 21% of the reads unanswered. With the stream as
@@ -145,7 +145,7 @@ them. Together, these are the difference between rounds 1 and 2 of the table of 
 long for a token from the future, which an existing test caught.
 
 **No delay below 10 queries a millisecond.** Spacing a router's messages by 1 ms began at 2, and doubled the median of a
-read at the user's load: 1.8 ms against 0.6 to 1.3 on quiet VMs. The p99 was 5.9 ms twice, and is now 2.7 to 4.8 on such
+read at the target load: 1.8 ms against 0.6 to 1.3 on quiet VMs. The p99 was 5.9 ms twice, and is now 2.7 to 4.8 on such
 VMs. Between the two rates a read costs more CPU: on different VMs, the router used 0.69 instead of 0.54 cores, and the two
 followers 0.67 instead of 0.41. The first VM was the slower, so these overstate it.
 

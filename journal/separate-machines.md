@@ -312,7 +312,7 @@ failovers were short of CPU time. These runs repeat its losses on machines of th
 
 ### Run 9: five primaries, on `a243a43`
 
-5 shards on 18 machines, with the user's load for each shard and 750,000 accounts each. Every follower was stalled from
+5 shards on 18 machines, with the target load for each shard and 750,000 accounts each. Every follower was stalled from
 second 20 to 252 of [the series](data/failover-5-shards-run-9.csv). Every 10 s one primary's machine was partitioned, and
 then lost power. Before that, acknowledgements had a p50 of 46 ms and a p99 of 71 ms, and every read was answered.
 
@@ -335,7 +335,7 @@ shards, the rest were stalled, and the routers stayed 70 ms from the new primari
 ### Runs 10 and 11: the region
 
 40 shards on 86 machines, with 12,000 payouts and 20,000 reads a second, and without a preload. That is a tenth of the
-user's reads, and no account has to be read from disk, so these runs are easier than run 8. East's nodes shared 20
+target reads, and no account has to be read from disk, so these runs are easier than run 8. East's nodes shared 20
 machines. Followers were stalled for 175 s, the bank was limited to 100 requests a second, and then east was lost as in run 8.
 
 A run of [all 40 shards on one machine](local-cluster.md#forty-shards-under-load) had shown the central gateway's loop

@@ -105,7 +105,7 @@ Each was a failure that the design allows, or a wrong observation. No timeout, s
 One scripted test expected a sealed primary to refuse a write, but that node had rightly won a third epoch. The test now
 stops the coordinators first.
 
-An independent review found one of these corrections weaker than the test it replaced. Since `3cbea77`, the loss of east in a
+A review by another model found one of these corrections weaker than the test it replaced. Since `3cbea77`, the loss of east in a
 forced run recorded three witnesses that no primary would ever readmit. They conflicted with each other, and any conflict
 refused any request, so every later disk loss in that run became a power cut. The retired witnesses are now left out, and
 only conflicts with the requested machines count. 3,000 forced seeds then found nothing. Such a loss is still rare (2 in 20
@@ -134,7 +134,7 @@ reused its keys, and the check reported 1,426 conflicts as violations; the comma
 
 ## Review of the test changes from `d4f1ca1` to `e2725ac`
 
-An independent check read each change and planted faults in the server. A count is the failing seeds of
+Another model read each change and planted faults in the server. A count is the failing seeds of
 `tools/simulate --first-seed 9 --stride 10 --count 80`, before and after the corrections below.
 
 | Change | Planted fault | Result | Verdict |
@@ -170,8 +170,7 @@ scripted tests and failed only the random seeds, because the next epoch's floor 
 now holds that back.
 
 `4496305` rewrote the third edit of that mutant for the new `PipelineDepth`. The edit lets the gateway pull from a new primary
-while the old pull is open. It now gives a depth of 3 where it gave 2, which could have made the mutant easier to catch. An
-independent check ran the scripted tests on three variants, and found it **as strict as before**:
+while the old pull is open. It now gives a depth of 3 where it gave 2, which could have made the mutant easier to catch. Another model ran the scripted tests on three variants, and found it **as strict as before**:
 
 | Variant | Result |
 |---|---|
@@ -218,7 +217,7 @@ Searching the archives was considered. It would not make the rule true, because 
 archive. Such a payout was never acknowledged, so its client sends it again. The check now excuses a disk only if its log cut
 the chunk off while the chunk was uncommitted, and only until it stores the bodies again.
 
-An independent check agreed that the old check was wrong for that seed, but found the replacement too wide. With a candidate that cuts off
+Another model agreed that the old check was wrong for that seed, but found the replacement too wide. With a candidate that cuts off
 its whole uncommitted tail, 14 of seeds 0 to 1,199 failed the old check, and 1 of those the new one (5 if a quorum's acceptance ends the
 excuse). The excuse now also needs an unacknowledged payout and a later epoch that started at or before the chunk: all 14 fail, and 711181 passes.
 
@@ -234,7 +233,7 @@ mutant, because a batch had fsynced the commit mark, so the test now asserts tha
 
 - **64202, bug 15.** West's nodes were at position 68. East's node-0-2 had a log that began at 89, became the primary, and reset the
   lagging west witness and the emptied central one to 89. East was destroyed 0.6 s later, with the last copies of 69 to 89.
-  That breaks I3, and so P1. In **42103** the base, 113, came from a state that was flushed ahead of its log before a power cut.
+  That breaks the rule that witnesses keep what a region lacks, and so P1. In **42103** the base, 113, came from a state that was flushed ahead of its log before a power cut.
   [witnesses.md](witnesses.md#a-witness-behind-the-primarys-base) has the options and the fix.
 - **52770, bug 16.** Compaction advanced only with trims, and a full witness gets none ([log-storage.md](log-storage.md#a-full-witness-that-stayed-full)).
 - **39659, a fault of the simulation.** After a forced failover at position 27, east's nodes returned with discarded records up
@@ -308,5 +307,5 @@ In seed 3068599 a shard had no primary after its forced failover. One spare witn
 admitted yet. The primary lost power 274 ms after its promotion, and the fault budget then let a second spare lose its disk. Two
 witnesses were empty, so the nodes were right to refuse a seal. The budget now counts each spare as empty until it is admitted.
 
-An independent check confirmed the diagnosis, and compared 4,500 forced seeds before and after. Of 86 losses of a spare's data, 85 are still
+Another model confirmed the diagnosis, and compared 4,500 forced seeds before and after. Of 86 losses of a spare's data, 85 are still
 injected, and the missing one is that seed's.

@@ -97,7 +97,7 @@ would otherwise keep answering from the abandoned history.
 The coverage path `snapshot.last-page` disappeared with this change. Since loads end at the header row, only empty snapshots had reached
 it, so it had stopped meaning that a load completes. It now counts the page with the header.
 
-A second reader found two more cases. The refill let the first answer decide, although a witness that release 0.2.0 had reset early looks
+A review by another model found two more cases. The refill let the first answer decide, although a witness that release 0.2.0 had reset early looks
 trimmed; it now prefers any witness that has the evidence. And a source that restarts from an abandoned history can have a
 higher position in an older epoch, so the epochs are compared too.
 
