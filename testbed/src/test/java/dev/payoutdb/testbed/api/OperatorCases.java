@@ -6,14 +6,21 @@ import static dev.payoutdb.testbed.api.ApiFixture.getKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The operations of an operator credential. Each test leaves every shard serving from east. */
@@ -259,7 +266,7 @@ abstract class OperatorCases {
     }
 
     @Test
-    void marksTheLedgerOfAForcedFailoverIncomplete() {
+    void marksTheLedgerOfAForcedFailoverIncomplete() throws IOException {
         Map<String, Object> request = new HashMap<>(
                 Map.of("expected_epoch", getEpoch(1), "reason", "Drill", "force", true, "target", "node-1-1"));
         operator.post("/v1/shards/1/failover", request).expectProblem(400, "invalid_request");
@@ -270,6 +277,7 @@ abstract class OperatorCases {
                                 .size()
                         == 1);
         api.cluster.kill("node-1-0");
+        changeSettingInAllFiles("provider_request_bound_ms", 3_600_000);
 
         String path = "/v1/gap-ledgers/"
                 + operator.post("/v1/shards/1/failover", request)
@@ -285,8 +293,33 @@ abstract class OperatorCases {
         operator.post(path + "/confirm-fence", REASON).expectStatus(200);
         awaitNoBlockers(path);
         operator.post(path + "/sign-off", REASON).expectStatus(200);
+        Function<String, Map<String, String>> createConfirmation =
+                value -> Map.of("reason", "Contract", "field", "settings.provider_request_bound_ms", "value", value);
+        operator.post("/v1/shards/1/configuration/confirm", createConfirmation.apply("5000"))
+                .expectProblem(409, "precondition_failed");
+        operator.post("/v1/shards/1/configuration/confirm", createConfirmation.apply("3600000"))
+                .expectStatus(200);
         api.cluster.start("node-1-0");
         switchOverToEast(1);
+    }
+
+    private void changeSettingInAllFiles(String name, long value) throws IOException {
+        ObjectMapper mapper = new ObjectMapper();
+        Path configDirectory = new ClusterDirectory(api.cluster.getDirectory())
+                .getTopologyFile()
+                .getParent();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(configDirectory, "topology*.json")) {
+            for (Path file : files) {
+                JsonNode topology = mapper.readTree(file.toFile());
+                topology.withObject("/settings").put(name, value);
+                mapper.writeValue(file.toFile(), topology);
+            }
+        }
+        try (DirectoryStream<Path> logs =
+                Files.newDirectoryStream(api.cluster.getDirectory().resolve("logs"), "witness*")) {
+            logs.forEach(
+                    log -> awaitCluster().until(() -> Files.readString(log).contains("Reloaded the topology file")));
+        }
     }
 
     private long getEpoch(int shard) {
