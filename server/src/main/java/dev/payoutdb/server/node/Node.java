@@ -87,14 +87,15 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 historyGuard);
         nodeScope = context.createScope();
         roleScope = context.createScope();
+        snapshotLoader = new SnapshotLoader(context, nodeScope, store);
         logServer = new LogServer(
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
                 (peer, fetch) -> role instanceof Primary primary && primary.mayReload(peer, fetch),
                 () -> role instanceof Primary primary ? primary.getNodeTrimPosition() : 0,
-                () -> role instanceof Primary primary && primary.holdsFetches());
+                () -> role instanceof Primary primary && primary.holdsFetches(),
+                snapshotLoader::awaitsBodySearch);
         snapshotServer = new SnapshotServer(context, store);
-        snapshotLoader = new SnapshotLoader(context, nodeScope, store);
         stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);
         detector = new FailureDetector(context, nodeScope, this);

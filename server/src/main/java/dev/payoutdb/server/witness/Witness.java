@@ -168,10 +168,20 @@ public final class Witness {
         return state == null ? Histories.EMPTY : state.getHistory();
     }
 
+    /** A write without a history is from a new cluster's first candidate, whose history is not known to be {@code own}. */
+    private static boolean mayBeOfOtherHistory(History own, Envelope envelope) {
+        return !Histories.areCompatible(own, envelope.getHistory())
+                || (isWrite(envelope) && Histories.isEmpty(envelope.getHistory()) && !Histories.isEmpty(own));
+    }
+
+    private static boolean isWrite(Envelope envelope) {
+        return envelope.hasWitnessAppend() || envelope.hasSeal();
+    }
+
     private void receiveForShard(WitnessShard shard, String peer, Envelope envelope) {
-        if (!Histories.areCompatible(shard.getHistory(), envelope.getHistory())) {
+        if (mayBeOfOtherHistory(shard.getHistory(), envelope)) {
             // The message answers no request. It only shows a node this witness's history.
-            if (!envelope.hasChunkRead()) {
+            if (isWrite(envelope) || envelope.hasWitnessQuery()) {
                 messenger.send(
                         peer,
                         Envelope.newBuilder()

@@ -1,12 +1,10 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -182,6 +180,23 @@ class JournalRepairTest extends Scenario {
     }
 
     @SeededTest
+    void recoversTheLastBodiesFromANodeThatHasLostItsState(long seed) {
+        start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        writePayouts(3);
+        cluster.runFor(3_000);
+        List<String> keys = writeUnsentGap(3);
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::loseStore);
+        stall.remove();
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.UNRESOLVED));
+        cluster.runFor(5_000);
+
+        firstPrimary.start();
+
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
+    }
+
+    @SeededTest
     void servesASnapshotWhenNoPeerHasThePrimarysDamagedChunk(long seed) {
         start(seed);
         long epoch = getModel().getEpoch();
@@ -217,14 +232,6 @@ class JournalRepairTest extends Scenario {
         List<String> keys = writePayouts(payoutCount);
         cluster.runFor(200);
         return keys;
-    }
-
-    private LogChunk getChunk(String key) {
-        return requireNonNull(getModel().findPayout(key)).getCreation().chunk().getChunk();
-    }
-
-    private void flipBit(Machine machine, String key) {
-        machine.damageJournal(disk -> disk.flipBitIn(getChunk(key).getEvidence()));
     }
 
     private void assertListedAndPaid(List<String> keys) {

@@ -1,11 +1,13 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -170,6 +172,14 @@ abstract class Scenario {
     static void restart(Machine machine) {
         machine.crash();
         machine.start();
+    }
+
+    LogChunk getChunk(String key) {
+        return requireNonNull(getModel().findPayout(key)).getCreation().chunk().getChunk();
+    }
+
+    void flipBit(Machine machine, String key) {
+        machine.damageJournal(disk -> disk.flipBitIn(getChunk(key).getEvidence()));
     }
 
     PacketFilter stallReplication() {

@@ -54,9 +54,11 @@ public final class LogFetcher {
     public void fetch() {
         nextFetch.cancel();
         awaitingReply = false;
-        boolean hasCapacity = context.getLog().getCommittedPosition()
-                        - context.getState().getApplied().getPosition()
-                < MAX_UNAPPLIED_POSITIONS;
+        // A lost state applies nothing, and only a fetch tells it that the primary has searched the log.
+        boolean hasCapacity = snapshotLoader.awaitsBodySearch()
+                || context.getLog().getCommittedPosition()
+                                - context.getState().getApplied().getPosition()
+                        < MAX_UNAPPLIED_POSITIONS;
         Optional<String> source =
                 hasCapacity && !snapshotLoader.blocksFetches() ? sourceSelector.get() : Optional.empty();
         if (source.isEmpty()) {

@@ -37,6 +37,7 @@ public final class LogServer implements StateListener {
     private final BiPredicate<String, Fetch> mayReload;
     private final LongSupplier trimPosition;
     private final BooleanSupplier holdsFetches;
+    private final BooleanSupplier awaitsBodySearch;
 
     /** Each follower's newest fetch, which replaces its older ones. */
     private final Map<String, HeldFetch> heldFetches = new TreeMap<>();
@@ -45,12 +46,15 @@ public final class LogServer implements StateListener {
      * Creates the server.
      *
      * @param mayReload whether the follower that sent a fetch may discard its data, because no ledger still needs it
+     * @param awaitsBodySearch whether a snapshot will replace the log once the primary has read its bodies
      */
     public LogServer(
             ShardContext context,
             BiPredicate<String, Fetch> mayReload,
             LongSupplier trimPosition,
-            BooleanSupplier holdsFetches) {
+            BooleanSupplier holdsFetches,
+            BooleanSupplier awaitsBodySearch) {
+        this.awaitsBodySearch = awaitsBodySearch;
         this.holdsFetches = holdsFetches;
         this.context = context;
         chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
@@ -116,7 +120,9 @@ public final class LogServer implements StateListener {
 
     private ChunkPage readPage(ChunkRead read) {
         if (context.getState().isReloading()) {
-            return ChunkPages.createRefusal(read);
+            return awaitsBodySearch.getAsBoolean()
+                    ? ChunkPages.readPage(context.getLog(), read, context.getPageBytes())
+                    : ChunkPages.createRefusal(read);
         }
         boolean isTrimmed =
                 read.getAfterPosition() < Math.min(context.getLog().getBase().getPosition(), read.getEndPosition());

@@ -51,7 +51,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
 
     /** A repair keeps the log current, because its own rows may be needed at the snapshot's position. */
     boolean blocksFetches() {
-        return context.getState().isReloading()
+        return (context.getState().isReloading() && !awaitsBodySearch)
                 || (transfer != null && !context.stateMachine().isRepairing());
     }
 
@@ -66,6 +66,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
         ShardLog log = context.getLog();
         log.archiveAfter(log.getBase().getPosition());
         discardStagedRows();
+        awaitsBodySearch = false;
         installing = true;
         // The log goes first, because it would otherwise be applied to the empty state after a crash.
         context.stateMachine().beginReload(() -> {
@@ -128,10 +129,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     @Override
     public void onComplete(StateHeader header) {
         LogPoint applied = header.getApplied();
-        awaitsBodySearch = header.getUnresolvedCount() > 0
-                && !searchedForBodies
-                && !isInLog(applied)
-                && !context.getState().isReloading();
+        awaitsBodySearch = header.getUnresolvedCount() > 0 && !searchedForBodies && !isInLog(applied);
         if (awaitsBodySearch) {
             onFailed("it has unresolved payouts, and the primary has not searched this node's log for their bodies");
             return;
