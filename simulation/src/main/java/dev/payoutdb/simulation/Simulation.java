@@ -237,7 +237,6 @@ public final class Simulation {
         runLostHistory();
         workload.stop();
         image.restoreDisks();
-        faults.forgetOldDisks();
         faults.forgetOldPackets();
         cluster.healAll();
         runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));

@@ -363,7 +363,11 @@ public final class SimulatedBank {
                         .build(),
                 visibleAtMs);
         arrivals.add(arrival);
-        directlyReplacedKeys.add(payout.getReplaces());
+        verify(
+                payout.getReplaces().isEmpty() || directlyReplacedKeys.add(payout.getReplaces()),
+                "second-replacement",
+                "The bank received two replacements of key=%s",
+                payout.getReplaces());
         getReplacedChain(key).forEach(replaced -> accountIdByReplacedKey.put(replaced, payout.getAccountId()));
         arrivalsByKey.put(key, arrival);
         world.trace()

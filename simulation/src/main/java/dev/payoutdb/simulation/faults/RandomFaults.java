@@ -316,7 +316,7 @@ public final class RandomFaults {
         }
     }
 
-    /** A disk from before a restore would not be an old disk of the restored history, but a foreign one. */
+    /** A disk from before the restore of a backup would not be an old disk of the restored history, but a foreign one. */
     public void forgetOldDisks() {
         machineFaults.resetSavedDisks();
     }
