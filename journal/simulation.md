@@ -309,3 +309,14 @@ witnesses were empty, so the nodes were right to refuse a seal. The budget now c
 
 Another model confirmed the diagnosis, and compared 4,500 forced seeds before and after. Of 86 losses of a spare's data, 85 are still
 injected, and the missing one is that seed's.
+
+## Foreign and damaged stores
+
+These seeds failed in a run of 10,000 on `dfa52787`.
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 1017, 7877, 8672, 9920 | A new cluster's first append names no history, because its epoch start is not committed. A late copy reached a witness that had since got another history's disk, and was handled. In all four, only the witness's promise kept it out of that log. | A witness that has a history refuses an append or a seal without one. Its answer shows the sender that history. | `appendsNoFirstEpochStartToARehearsalsDisk` |
+| 1091, 4740, 8326 | A witness answered any message of another history with its status, also a witness's chunk page or status. The transport refuses that. | Only a node's append, seal or query gets that answer. | `answersNoChunkPageOfAnotherHistory` |
+| 9316 | In evidence-only mode, the old primary lost its state, and its journal had the last copy of a body. It installed a snapshot at once, which archived the journal. A node with a damaged but usable state already waited for the primary's search. | A node without a state also reports, serves its log and waits. | `recoversTheLastBodiesFromANodeThatHasLostItsState` |
+| 7775 | A witness's repaired segment looked truncated again at the next start, so it counted as empty while a second witness was destroyed. | The writer restores the size of a segment that was truncated while open. | `repairOfASegmentThatWasTruncatedWhileOpenSurvivesARestart` |
