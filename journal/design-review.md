@@ -80,3 +80,29 @@ The second reading of `245a6fc` missed that the primary's base can move during a
 
 Two scripted tests could pass too easily, and got an assertion each: one if all 15,000 reads were refused, and one that never
 looked whether a blocked ledger stayed unsigned.
+
+## Review of 0.4.0
+
+A model that wrote none of the release read its new protocol code, above all where two mechanisms meet, and the changes to existing fault
+tests and checks. It did not read the console, the SDK, the commands, the coordinator or the health rules. A scripted simulation reproduced the first four faults
+before their fixes. The fifth was found by reading.
+
+| Fault | Decision |
+|---|---|
+| After an undeclared restore, a provider whose log had once been read did not block the sign-off, although the lost history had used it. A key arrived twice. | Every named provider blocks it. So after a power cut, a retired bank that no longer answers stops payments until it is removed from the files. |
+| Before a restore was detected, a client replaced a payout that the lost history had already replaced. Both replacements were paid. | The rebuilt replacement stops the other. |
+| After a change from a trial provider to the real one, batches were sent before its log was read. An earlier system's key arrived twice. | No batch goes to a bank whose log has never been read to its end. |
+| Three adjacent payouts that the bank always rejects were resent without end. | They no longer count as an outage, and reach an operator. |
+| A partial return permitted a replacement for the whole amount. | It is a conflict. |
+
+| Check | Weakness | Decision |
+|---|---|---|
+| The simulated providers | The first showed the second's receipts too, so a restore that read only the first would have passed. | Each shows only its own. |
+| The simulated bank | It accepted two replacements of one payout. | That is the violation `second-replacement`. |
+| Old disks after an undeclared restore | They had been removed from the faults as foreign, but have the same history ID. | They are injected again. |
+| The journal's flipped-bit test | It bounded only the number of offsets that cut the last write silently. | Each such offset must lie in the last write. |
+| `uncertain-without-cause` | After one false refusal, it excuses every key that was ever refused in that run. | Kept. It is wider than the gateway's rule, which applies to one gateway's later refusals. |
+
+Two recorders for one pull were reviewed by reasoning, and not modelled. A write needs the grant of each, so the attestation of either
+is as safe as that of a single recorder. A wrong guess was that one rejected payout at the head of a backlog would keep the circuit
+breaker open: the other 299 were paid.
