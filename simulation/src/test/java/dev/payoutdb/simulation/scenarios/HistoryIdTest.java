@@ -10,6 +10,7 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.faults.Rehearsal;
 import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Session;
 import java.util.List;
@@ -85,6 +86,42 @@ class HistoryIdTest extends Scenario {
         assertThat(getModel().getEpoch()).isZero();
 
         awaitPromotionAfter(westReplica::replaceIfForeign);
+    }
+
+    @SeededTest
+    void appendsNoFirstEpochStartToARehearsalsDisk(long seed) {
+        createCluster(seed, new ClusterConfig());
+        Machine witness = getWitness(Site.WEST);
+        List<Packet> appends = recordPackets(matchTo(witness, MessageCase.WITNESS_APPEND));
+        cluster.healAll();
+        cluster.runFor(2_000);
+        installRehearsalDisk(seed, witness);
+        List<Packet> replies = recordPackets(matchFrom(witness, MessageCase.WITNESS_APPEND_REPLY));
+
+        network.route(appends.getFirst());
+        cluster.runFor(500);
+
+        assertThat(appends.getFirst().envelope().getHistory()).isEqualTo(Histories.EMPTY);
+        assertThat(replies).isEmpty();
+    }
+
+    @SeededTest
+    void answersNoChunkPageOfAnotherHistory(long seed) {
+        start(seed);
+        String key = writePayout();
+        Machine witness = getWitness(Site.CENTRAL);
+        PacketFilter pages = network.holdPackets(matchTo(witness, MessageCase.CHUNK_PAGE));
+        cluster.runFor(200);
+        flipBit(witness, key);
+        witness.verifyJournal();
+        awaitMatch(pages);
+        installRehearsalDisk(seed, witness);
+        List<Packet> statuses = recordPackets(matchTo(getWitness(Site.EAST), MessageCase.WITNESS_STATUS));
+
+        pages.remove();
+        cluster.runFor(500);
+
+        assertThat(statuses).isEmpty();
     }
 
     private void installRehearsalDisk(long seed, Machine machine) {
