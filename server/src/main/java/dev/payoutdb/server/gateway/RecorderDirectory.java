@@ -36,6 +36,14 @@ final class RecorderDirectory {
     /** A selected recorder stays unless another is this much nearer, because a request's batches must name the same ones. */
     private static final long HYSTERESIS_MS = 5;
 
+    /** Sequential grants with this round trip still permit 120 full requests a second. */
+    private static final long NEAR_REMOTE_ROUND_TRIP_MS = 5;
+    /**
+     * Within a site, a long round trip indicates overload, during which overlapping grants expose the most payouts.
+     * Sequential grants with this round trip still permit 12 full requests a second.
+     */
+    private static final long NEAR_LOCAL_ROUND_TRIP_MS = 50;
+
     private static final long WARNING_DELAY_MS = 15_000;
 
     private static final class Candidate {
@@ -89,9 +97,11 @@ final class RecorderDirectory {
         return findAvailable(recorder).isPresent();
     }
 
-    boolean hasRoundTripBelow(RecorderId recorder, long limitMs) {
+    /** Returns whether {@code recorder} is near enough to be asked for one full request's grant at a time. */
+    boolean isNear(RecorderId recorder) {
         return findAvailable(recorder)
-                .filter(candidate -> candidate.getRoundTripMs() < limitMs)
+                .filter(candidate -> candidate.getRoundTripMs()
+                        < (candidate.inOwnSite ? NEAR_LOCAL_ROUND_TRIP_MS : NEAR_REMOTE_ROUND_TRIP_MS))
                 .isPresent();
     }
 

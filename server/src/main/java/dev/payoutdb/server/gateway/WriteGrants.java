@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Permits a provider request to be written once each recorder that its pulls name has granted them, one after the other.
@@ -21,12 +23,12 @@ import java.util.function.Predicate;
  * rate. See journal/write-grants.md.
  */
 final class WriteGrants {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteGrants.class);
+
     /** The most payouts between their last grant request and the end of their write, unless one request holds more. */
     private static final int MAX_EXPOSED_PAYOUTS = 1_000;
     /** No further request is formed while this many payouts are being prepared or await their turn. */
     private static final int MAX_WAITING_PAYOUTS = 4_000;
-    /** Turns at a recorder that is further away would not permit 120 full requests a second. */
-    private static final long MAX_TURN_ROUND_TRIP_MS = 5;
 
     private static final long GRANT_TIMEOUT_MS = 400;
     /** How long one stalled connection may hold up the requests on the others. */
@@ -173,8 +175,7 @@ final class WriteGrants {
                 denyWrite();
             } else if (grantCount == recorders.size()) {
                 permitWrite();
-            } else if (grantCount == recorders.size() - 1
-                    && directory.hasRoundTripBelow(getNextRecorder(), MAX_TURN_ROUND_TRIP_MS)) {
+            } else if (grantCount == recorders.size() - 1 && directory.isNear(getNextRecorder())) {
                 stage = Stage.AWAITING_TURN;
             } else {
                 sendGrantRequest();
@@ -210,6 +211,10 @@ final class WriteGrants {
 
         private void checkTimeout(long nowMs) {
             if (stage == Stage.WRITING && nowMs >= timeoutAtMs) {
+                LOG.info(
+                        "A write of {} payouts exceeds timeoutMs={}, so the next request may overlap it",
+                        payoutCount,
+                        WRITE_TURN_TIMEOUT_MS);
                 endGate();
             } else if ((stage == Stage.AWAITING_GRANT && nowMs >= timeoutAtMs)
                     || ((stage == Stage.AWAITING_GRANT || stage == Stage.AWAITING_TURN) && !isSendable())) {

@@ -21,6 +21,7 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Recorders attest what a dead gateway never wrote, and nothing that a gateway may write. */
 class WriteGrantTest extends Scenario {
@@ -242,6 +243,31 @@ class WriteGrantTest extends Scenario {
         cluster.runFor(300);
         handovers.remove();
         awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void exposesOneFullRequestWhileTheLocalRecorderIsSlow(long seed) {
+        start(seed);
+        delayLocalProbeReplies(20);
+        network.dropPackets(matchFrom(localRecorder, MessageCase.GRANT_REPLY));
+        List<Packet> localRequests = recordPackets(matchLocalGrantRequests());
+        List<Packet> remoteGrants = recordPackets(matchFrom(remoteRecorder, MessageCase.GRANT_REPLY));
+        createSession()
+                .writePayouts(Stream.generate(this::createRequest).limit(2_500).toList(), _ -> {});
+        delayLocalProbeReplies(3);
+        int remoteGrantCount = remoteGrants.size();
+        cluster.runFor(20);
+        assertThat(localRequests).isNotEmpty().hasSizeLessThan(remoteGrantCount);
+    }
+
+    private void delayLocalProbeReplies(int replyCount) {
+        for (int index = 0; index < replyCount; index++) {
+            PacketFilter replies = network.holdPackets(matchFrom(localRecorder, MessageCase.RECORDER_PROBE_REPLY)
+                    .and(matchTo(gateway, MessageCase.RECORDER_PROBE_REPLY)));
+            awaitMatch(replies);
+            cluster.runFor(10);
+            replies.remove();
+        }
     }
 
     private static ClusterConfig createLongSendDeadline() {
