@@ -41,6 +41,8 @@ public final class FailureDetector {
     private static final long DAMPING_WINDOW_MS = 30_000;
     private static final int MAX_DAMPING_FACTOR = 4;
     private static final long WARNING_INTERVAL_MS = 10_000;
+    /** A follower of a working primary can be ahead of the survey's last answers. */
+    private static final long WARNING_DELAY_MS = 1_000;
 
     /** After a restart of the witnesses, the time that the last primary gets to come back. */
     private static final long COLD_START_DELAY_MS = 10_000;
@@ -76,6 +78,7 @@ public final class FailureDetector {
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
+    private long behindSinceMs;
     private long warnedAtMs = ShardContext.NEVER_MS;
     private @Nullable EvidencePrefetch prefetch;
     private long suspectedAtMs = Long.MAX_VALUE;
@@ -150,6 +153,7 @@ public final class FailureDetector {
             }
             LogSummary evidence = SealQuorum.selectEvidence(statuses, forcedEpoch);
             commitTrimmedRecords(evidence.getBase());
+            behindSinceMs = behindEvidence ? behindSinceMs : context.getMonotonicMs();
             behindEvidence = !LogSummaries.contains(evidence, context.getCommitted());
             if (behindEvidence) {
                 warnBehindEvidence(evidence);
@@ -167,6 +171,7 @@ public final class FailureDetector {
 
     private void warnBehindEvidence(LogSummary evidence) {
         if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS
+                && context.getMonotonicMs() - behindSinceMs >= WARNING_DELAY_MS
                 && !context.getState().getHeader().hasRestoredFrom()) {
             warnedAtMs = context.getMonotonicMs();
             LOG.warn(
