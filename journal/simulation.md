@@ -320,3 +320,17 @@ These seeds failed in a run of 10,000 on `dfa52787`.
 | 1091, 4740, 8326 | A witness answered any message of another history with its status, also a witness's chunk page or status. The transport refuses that. | Only a node's append, seal or query gets that answer. | `answersNoChunkPageOfAnotherHistory` |
 | 9316 | In evidence-only mode, the old primary lost its state, and its journal had the last copy of a body. It installed a snapshot at once, which archived the journal. A node with a damaged but usable state already waited for the primary's search. | A node without a state also reports, serves its log and waits. | `recoversTheLastBodiesFromANodeThatHasLostItsState` |
 | 7775 | A witness's repaired segment looked truncated again at the next start, so it counted as empty while a second witness was destroyed. | The writer restores the size of a segment that was truncated while open. | `repairOfASegmentThatWasTruncatedWhileOpenSurvivesARestart` |
+
+## A sealed primary that commits last
+
+In seed 1044 (`2c8236d6` with the store faults), the old primary got its last acknowledgements after its successor had committed the same
+records. It committed them, and let the one unsealed witness trim them. Both regions had fsynced them, so that was right. But
+`evidence-discarded-early` counted a commit only for the region of the first node to make it. It now also counts the commit of the process
+that created the records, if its log store has completed their fsync. `trimsWhatASealedPrimaryCommitsAfterItsSuccessor` failed the old check.
+The first guess, a refill that skips a witness's damaged chunk, was wrong: the corruption in that seed played no part.
+
+## A version that was used twice
+
+On `e4f7614f`, 3 of 900 seeds failed `version-reused` on a replacement. In the two whose traces show both rows, `replaces_paid_payout` had changed without a new version.
+That is intended only for payouts of format version 1, which that commit recognized by a missing `payment_hash`. No payout had one yet.
+The epoch start of the payout's commit now decides, and neither the 20,000 seeds on `936f5365` nor the 10,000 on `dfa52787` failed that check.

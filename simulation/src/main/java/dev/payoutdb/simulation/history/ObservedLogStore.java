@@ -24,6 +24,10 @@ final class ObservedLogStore implements LogStore {
     private final boolean isNode;
     private final Map<Integer, ShardLog> logs = new HashMap<>();
     private final List<KnownChunk> unsyncedBodies = new ArrayList<>();
+    /** The last record that this process has created as a primary, and the last of those that it has fsynced. */
+    private LogPoint createdEnd = LogPoint.getDefaultInstance();
+
+    private LogPoint syncedCreatedEnd = LogPoint.getDefaultInstance();
 
     ObservedLogStore(LogStore delegate, ProtocolMonitor monitor, KnownChunk.DiskId disk, boolean isNode) {
         this.delegate = delegate;
@@ -42,7 +46,9 @@ final class ObservedLogStore implements LogStore {
     public void sync(Runnable onDurable) {
         List<KnownChunk> covered = List.copyOf(unsyncedBodies);
         unsyncedBodies.clear();
+        LogPoint coveredEnd = createdEnd;
         delegate.sync(() -> {
+            syncedCreatedEnd = coveredEnd;
             covered.forEach(chunk -> chunk.getBodyHolders().add(disk));
             onDurable.run();
         });
@@ -116,6 +122,9 @@ final class ObservedLogStore implements LogStore {
 
         @Override
         public void append(LogChunk chunk) {
+            if (!monitor.getHistory(shard).isKnown(chunk)) {
+                createdEnd = Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
+            }
             trackBodies(chunk, monitor.getHistory(shard).recordAppend(disk.processName(), log.getEnd(), chunk));
             log.append(chunk);
         }
@@ -155,6 +164,12 @@ final class ObservedLogStore implements LogStore {
         public void markCommitted(long position) {
             if (isNode && position > log.getBase().getPosition()) {
                 monitor.recordCommit(disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));
+                // A sealed primary may get its last acknowledgements after its successor has committed those records.
+                if (log.getEpochAt(position) == syncedCreatedEnd.getEpoch()
+                        && position <= syncedCreatedEnd.getPosition()) {
+                    monitor.recordFsynced(
+                            disk.processName(), shard, Protos.createPoint(syncedCreatedEnd.getEpoch(), position));
+                }
             }
             log.markCommitted(position);
         }

@@ -293,7 +293,7 @@ public final class ProtocolMonitor {
         recordFsynced(nodeName, shard, durable);
     }
 
-    private void recordFsynced(String nodeName, int shard, LogPoint point) {
+    void recordFsynced(String nodeName, int shard, LogPoint point) {
         regions.get(shard).recordFsynced(topology.getProcess(nodeName).site(), point.getPosition());
     }
 

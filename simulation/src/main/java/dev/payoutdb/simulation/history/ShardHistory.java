@@ -104,6 +104,12 @@ public final class ShardHistory {
         commitObservers.add(observer);
     }
 
+    boolean isKnown(LogChunk chunk) {
+        return chunksByEpoch
+                .getOrDefault(chunk.getEpoch(), Collections.emptyNavigableMap())
+                .containsKey(chunk.getFirstPosition());
+    }
+
     KnownChunk getChunk(LogPoint point) {
         Map.Entry<Long, KnownChunk> entry = chunksByEpoch
                 .getOrDefault(point.getEpoch(), Collections.emptyNavigableMap())

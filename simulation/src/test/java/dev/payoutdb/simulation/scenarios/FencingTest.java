@@ -43,6 +43,34 @@ class FencingTest extends Scenario {
     }
 
     @SeededTest
+    void trimsWhatASealedPrimaryCommitsAfterItsSuccessor(long seed) {
+        start(seed, createEagerTrimming());
+        Machine east = getWitness(Site.EAST);
+        List<Machine> eastMachines = cluster.getMachines(Site.EAST);
+        network.dropPackets(SimulatedCluster.matchPartition(List.of(standby), eastMachines));
+        cluster.getNodes(0).stream()
+                .filter(node -> node.getSite() == Site.EAST && !node.equals(firstPrimary))
+                .forEach(Machine::crash);
+        PacketFilter replies = network.holdPackets(matchTo(firstPrimary, MessageCase.WITNESS_APPEND_REPLY));
+        long committedPosition = cluster.getMonitor().getHistory(0).getCommittedPosition();
+        sendWrite(createSession(), createRequest());
+        network.dropPackets(SimulatedCluster.matchPartition(List.of(standby), List.of(westReplica)));
+        awaitPromotionAfter(() -> {});
+        cluster.getMachines(ProcessKind.COORDINATOR).forEach(Machine::crash);
+        List<Packet> appends = recordPackets(
+                matchTo(east, MessageCase.WITNESS_APPEND).and(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)));
+
+        replies.removeAndTakePackets().stream()
+                .filter(reply -> !reply.envelope().getWitnessAppendReply().hasPromise())
+                .forEach(network::route);
+        network.dropPackets(packet -> packet.envelope().getWitnessAppendReply().hasPromise());
+        cluster.runFor(4_000);
+
+        assertThat(appends.getLast().envelope().getWitnessAppend().getTrimPosition())
+                .isGreaterThan(committedPosition);
+    }
+
+    @SeededTest
     void remembersASealAcrossAPowerCutOfEveryWitness(long seed) {
         start(seed);
         hideSuccessorFromEast();
