@@ -78,7 +78,7 @@ public final class Outbox implements StateListener {
         this.scope = scope;
         this.commitLog = commitLog;
         state = context.getState();
-        queue = new SendQueue(state);
+        queue = new SendQueue(state, new RetainedRows(context.environment().loop(), scope, state));
     }
 
     public BatchSizeLimit getSizeLimit() {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.outbox;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.PayoutRules;
@@ -21,8 +22,10 @@ final class SendQueue implements StateListener {
     private static final int MAX_SCANNED_ENTRIES = 5_000;
     static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long NO_BACKLOG = Long.MAX_VALUE;
+    private static final int READ_AHEAD_BATCHES = 2;
 
     private final ShardState state;
+    private final RetainedRows rows;
     private final Deque<IndexEntry> fresh = new ArrayDeque<>();
 
     /** The members of batches that are appended and not yet applied. */
@@ -33,8 +36,14 @@ final class SendQueue implements StateListener {
 
     private int batchBytes;
 
-    SendQueue(ShardState state) {
+    /** The last commit positions of {@link #fresh} and of the backlog that were read ahead. */
+    private long freshReadPosition;
+
+    private long backlogReadPosition;
+
+    SendQueue(ShardState state, RetainedRows rows) {
         this.state = state;
+        this.rows = rows;
     }
 
     @Override
@@ -54,6 +63,7 @@ final class SendQueue implements StateListener {
 
     private void addToBacklog(long commitPosition) {
         backlogPosition = Math.min(backlogPosition, commitPosition - 1);
+        backlogReadPosition = Math.min(backlogReadPosition, commitPosition - 1);
     }
 
     boolean isEmpty() {
@@ -67,9 +77,31 @@ final class SendQueue implements StateListener {
         if (backlogPosition != NO_BACKLOG) {
             reserveFresh(keys, (limit + 1) / 2, MAX_BATCH_BYTES / 2);
         }
+        int backlogStartIndex = keys.size();
         reserveBacklog(keys, limit);
+        int backlogCount = keys.size() - backlogStartIndex;
         reserveFresh(keys, limit, MAX_BATCH_BYTES);
+        readAhead(keys.size() - backlogCount, backlogCount);
         return keys;
+    }
+
+    /** Loads the members of the next batches, assuming that each takes {@code freshCount} and {@code backlogCount}. */
+    private void readAhead(int freshCount, int backlogCount) {
+        List<String> keys = new ArrayList<>();
+        for (IndexEntry entry : Iterables.limit(fresh, READ_AHEAD_BATCHES * freshCount)) {
+            if (entry.position() > freshReadPosition) {
+                freshReadPosition = entry.position();
+                keys.add(entry.idempotencyKey());
+            }
+        }
+        if (backlogCount > 0 && backlogPosition != NO_BACKLOG) {
+            int entryCount = backlogReadPosition > backlogPosition ? backlogCount : READ_AHEAD_BATCHES * backlogCount;
+            for (IndexEntry entry : state.scanPending(Math.max(backlogPosition, backlogReadPosition), entryCount)) {
+                backlogReadPosition = entry.position();
+                keys.add(entry.idempotencyKey());
+            }
+        }
+        rows.loadPayouts(keys);
     }
 
     private boolean isBatchFull() {
