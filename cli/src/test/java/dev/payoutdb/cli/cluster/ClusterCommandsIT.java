@@ -11,10 +11,12 @@ import dev.payoutdb.testbed.proxy.NetworkFaults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,19 +68,31 @@ class ClusterCommandsIT {
     }
 
     @Test
-    void resumesABenchmarkAfterThePrimarysCertificateIsRevoked(@TempDir Path runs) {
+    void resumesABenchmarkAfterThePrimarysCertificateIsRevoked(@TempDir Path runs) throws IOException {
         String bench =
                 "bench load --accounts-per-shard 100 --payouts-per-shard 20 --reads-per-shard 20 --warm-up 1 --duration 2 --exclusive";
         runCommand(0, "cluster up --shards 1 --no-latency");
         try {
             runCommand(0, bench + " --preload --output " + runs.resolve("first"));
             String topology = directory.resolve("config/topology.json").toString();
+            // A running node would load its new certificate at once, so the operator works on a copy, as on separate
+            // machines.
+            Path operatorSecrets = runs.resolve("secrets");
+            copyDirectory(directory.resolve("secrets"), operatorSecrets);
             assertThat(PayoutdbCommand.createCommandLine()
-                            .execute("revoke", "--topology", topology, "--name", "node-0-0"))
+                            .execute(
+                                    "revoke",
+                                    "--topology",
+                                    topology,
+                                    "--name",
+                                    "node-0-0",
+                                    "--secrets-directory",
+                                    operatorSecrets.toString()))
                     .isZero();
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(runCommand(0, "status")).contains("node-0-0: Unreachable node"));
             runCommand(0, "cluster fault terminate node-0-0");
+            copyDirectory(operatorSecrets, directory.resolve("secrets"));
             runCommand(0, "cluster fault start node-0-0");
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(runCommand(0, "status")).doesNotContain("Unreachable"));
@@ -137,5 +151,16 @@ class ClusterCommandsIT {
         arguments.addAll(List.of("--dir", directory.toString()));
         CommandRun run = CommandRun.run(arguments.toArray(String[]::new)).expectExit(expectedExitCode);
         return run.output() + run.errorOutput();
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Path copy = target.resolve(source.relativize(path));
+                if (!Files.isDirectory(copy)) {
+                    Files.copy(path, copy, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
+        }
     }
 }
