@@ -7,6 +7,7 @@ import dev.payoutdb.testbed.bench.DrainBenchmark;
 import dev.payoutdb.testbed.bench.FailoverBenchmark;
 import dev.payoutdb.testbed.bench.GatewayDeathBenchmark;
 import dev.payoutdb.testbed.bench.LoadBenchmark;
+import dev.payoutdb.testbed.bench.OverheadBenchmark;
 import dev.payoutdb.testbed.bench.SavedRun;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Parameters;
             BenchCommand.CatchUpCommand.class,
             BenchCommand.DrainCommand.class,
             BenchCommand.GatewayDeathCommand.class,
+            BenchCommand.OverheadCommand.class,
             BenchCommand.CheckCommand.class
         })
 public final class BenchCommand {
@@ -155,6 +157,27 @@ public final class BenchCommand {
         @Override
         BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
             return new GatewayDeathBenchmark(deathCount, backlogSize, wholeSite, seed).run(benchmark);
+        }
+    }
+
+    @Command(name = "overhead", description = "Compare latencies without and with another command, such as a backup.")
+    static final class OverheadCommand extends BenchmarkCommand {
+        @Option(
+                names = "--baseline-for",
+                paramLabel = "S",
+                defaultValue = "20",
+                description = "Seconds of load before each execution of COMMAND. Default: ${DEFAULT-VALUE}.")
+        int baselineSeconds;
+
+        @Option(names = "--rounds", paramLabel = "N", defaultValue = "3", description = "Default: ${DEFAULT-VALUE}.")
+        int roundCount;
+
+        @Parameters(paramLabel = "COMMAND", arity = "1..*", description = "A program and its arguments, after --.")
+        List<String> command;
+
+        @Override
+        BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
+            return new OverheadBenchmark(command, Duration.ofSeconds(baselineSeconds), roundCount).run(benchmark);
         }
     }
 
