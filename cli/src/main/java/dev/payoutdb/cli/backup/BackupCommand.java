@@ -80,7 +80,7 @@ public final class BackupCommand {
         @Option(
                 names = "--max-rate",
                 paramLabel = "MIB",
-                defaultValue = "20",
+                defaultValue = "10",
                 description = "MiB read each second, from all shards together. Default: ${DEFAULT-VALUE}.")
         int maxMebibytesPerSecond;
 

@@ -19,13 +19,16 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Streams a snapshot of one shard's state from a follower. It holds one page at a time, and the client sets the pace. */
+/** Streams a snapshot of one shard's state from a follower. It holds one page at a time, and waits for a slow client. */
 public final class BackupEndpoint {
     private static final long DEFAULT_MAX_STALENESS_MS = 60_000;
     private static final long PAGE_TIMEOUT_MS = 10_000;
 
     /** Small, because the loop that copies a page also forwards payouts. */
-    private static final int PAGE_BYTES = 256 << 10;
+    private static final int PAGE_BYTES = 32 << 10;
+
+    /** The client's rate limit alone allows bursts as large as the socket buffers, which saturate the loop. */
+    private static final long PAGE_DELAY_MS = 3;
 
     private final Environment environment;
     private final AdminClient client;
@@ -113,6 +116,8 @@ public final class BackupEndpoint {
         ByteString nextKey = page.getKeysList().getLast().concat(ByteString.copyFrom(new byte[] {0}));
         exchange.writeChunk(
                 Buffer.buffer(chunk.toByteArray()),
-                () -> requestPage(exchange, follower, page.getSnapshotId(), nextKey));
+                () -> exchange.continueAfter(
+                        client.delay(PAGE_DELAY_MS),
+                        _ -> requestPage(exchange, follower, page.getSnapshotId(), nextKey)));
     }
 }
