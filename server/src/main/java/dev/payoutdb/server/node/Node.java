@@ -92,7 +92,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
                 (peer, fetch) -> role instanceof Primary primary && primary.mayReload(peer, fetch),
-                () -> role instanceof Primary primary ? primary.getNodeTrimPosition() : 0,
+                follower -> role instanceof Primary primary ? primary.getFollowerTrimPosition(follower) : 0,
                 () -> role instanceof Primary primary && primary.holdsFetches(),
                 snapshotLoader::awaitsBodySearch);
         snapshotServer = new SnapshotServer(context, store);

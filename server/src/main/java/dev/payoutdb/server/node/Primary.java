@@ -379,6 +379,11 @@ final class Primary implements NodeRole, WitnessRetention {
         return Math.max(0, Math.max(followers.getReplicatedPosition(), lagLimitPosition) - retainedPositions);
     }
 
+    /** A follower keeps its log until it is searched for bodies, because a repair may replace the state that has them. */
+    long getFollowerTrimPosition(String follower) {
+        return active && bodyRecovery.isSearched(follower) ? getNodeTrimPosition() : 0;
+    }
+
     /** Returns whether {@code follower}, as it was when it sent {@code fetch}, has been searched and may discard its data. */
     boolean mayReload(String follower, Fetch fetch) {
         FollowerReport report = followers.getReport(follower);

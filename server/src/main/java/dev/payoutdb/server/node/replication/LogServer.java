@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Serves a node's committed log to followers, and its bodies to a reconciling primary. Every node runs one. */
 public final class LogServer implements StateListener {
@@ -35,7 +35,7 @@ public final class LogServer implements StateListener {
     private final ShardContext context;
     private final ChunkReadQueue chunkReads;
     private final BiPredicate<String, Fetch> mayReload;
-    private final LongSupplier trimPosition;
+    private final ToLongFunction<String> trimPosition;
     private final BooleanSupplier holdsFetches;
     private final BooleanSupplier awaitsBodySearch;
 
@@ -51,7 +51,7 @@ public final class LogServer implements StateListener {
     public LogServer(
             ShardContext context,
             BiPredicate<String, Fetch> mayReload,
-            LongSupplier trimPosition,
+            ToLongFunction<String> trimPosition,
             BooleanSupplier holdsFetches,
             BooleanSupplier awaitsBodySearch) {
         this.awaitsBodySearch = awaitsBodySearch;
@@ -100,13 +100,13 @@ public final class LogServer implements StateListener {
         } else if (previous.getPosition() < committedPosition
                 && previous.getPosition() >= log.getBase().getPosition()
                 && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
-            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
+            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.applyAsLong(follower));
             reply.addAllChunks(log.read(
                     previous.getPosition(),
                     committedPosition,
                     Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2)));
         } else if (isExpired) {
-            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.getAsLong());
+            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.applyAsLong(follower));
         } else {
             return false;
         }
