@@ -321,6 +321,12 @@ These seeds failed in a run of 10,000 on `dfa52787`.
 | 9316 | In evidence-only mode, the old primary lost its state, and its journal had the last copy of a body. It installed a snapshot at once, which archived the journal. A node with a damaged but usable state already waited for the primary's search. | A node without a state also reports, serves its log and waits. | `recoversTheLastBodiesFromANodeThatHasLostItsState` |
 | 7775 | A witness's repaired segment looked truncated again at the next start, so it counted as empty while a second witness was destroyed. | The writer restores the size of a segment that was truncated while open. | `repairOfASegmentThatWasTruncatedWhileOpenSurvivesARestart` |
 
+Seed 501251 (`000c39ec`) lost a body in a third way. A follower with a damaged state does not report, so it is not searched. It still fetched, and trimmed
+its log as told, on the assumption that its state keeps the bodies. A snapshot then replaced that state. Waiting for a search before every installation was
+the other option, but only a request to load a snapshot tells a follower that it was searched. The primary now sends no trim position to a follower that it
+must still search. The test is `keepsTheLastBodiesInTheLogOfANodeThatRepairsItsState`. Its first version passed without the fix, because the node selected
+the dead primary as its source, and so fetched nothing.
+
 ## A sealed primary that commits last
 
 In seed 1044 (`2c8236d6` with the store faults), the old primary got its last acknowledgements after its successor had committed the same

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.SimulatedKeyValueStore;
 import dev.payoutdb.simulation.runtime.Site;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -120,6 +122,38 @@ class StateRepairTest extends Scenario {
 
         assertThat(pages).isNotEmpty();
         assertThat(eastReplica.getNode().getState().scanPending(0, keys.size())).isEmpty();
+    }
+
+    @SeededTest
+    void keepsTheLastBodiesInTheLogOfANodeThatRepairsItsState(long seed) {
+        start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        setBankConnected(false);
+        PacketFilter stall =
+                network.dropPackets(packet -> packet.isReplication() && !packet.involves(eastReplica.getName()));
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(3);
+        cluster.runFor(1_000);
+        PacketFilter isolation = isolate(eastReplica);
+        getWitness(Site.EAST).destroy();
+        getMachine("node-0-3").crash();
+        awaitPromotionAfter(firstPrimary::destroy);
+        // The repair then selects none of the stopped nodes as its source.
+        cluster.runFor(5_000);
+        eastReplica.damageStore(SimulatedKeyValueStore::damageRandomRow);
+        eastReplica.verifyStore();
+        cluster.runFor(1_000);
+        PacketFilter pages = network.dropPackets(matchTo(eastReplica, MessageCase.SNAPSHOT_PAGE));
+        network.dropPackets(packet -> packet.involves(eastReplica.getName()) && packet.involves(westReplica.getName()));
+
+        isolation.remove();
+        cluster.runFor(3_000);
+        stall.remove();
+        getMachine("node-0-3").start();
+        cluster.runFor(3_000);
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.UNRESOLVED));
+        pages.remove();
+
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
     }
 
     private static List<String> listPayoutKeys(List<Packet> pages) {
