@@ -327,6 +327,13 @@ the other option, but only a request to load a snapshot tells a follower that it
 must still search. The test is `keepsTheLastBodiesInTheLogOfANodeThatRepairsItsState`. Its first version passed without the fix, because the node selected
 the dead primary as its source, and so fetched nothing.
 
+In seed 506982 (`d2b06318`), both the state and an applied chunk of one node were damaged. It installed a snapshot from before that chunk, took an epoch, and
+stopped because it could not apply its log. It now refuses such a snapshot. The test, `installsNoSnapshotThatPrecedesADamagedAppliedChunk`, then found two more faults:
+
+- The node trimmed its log through the damaged chunk, which left the earlier bodies only in the damaged state. It now trims no sooner than 5 s after a repair
+  of its state. A primary that has not searched it by then still misses those bodies.
+- Each search for bodies read a damaged row, and stopped the process. A repairing node now skips such rows (`servesABodySearchFromADamagedStateWithoutStopping`).
+
 ## A sealed primary that commits last
 
 In seed 1044 (`2c8236d6` with the store faults), the old primary got its last acknowledgements after its successor had committed the same

@@ -125,6 +125,58 @@ class StateRepairTest extends Scenario {
     }
 
     @SeededTest
+    void installsNoSnapshotThatPrecedesADamagedAppliedChunk(long seed) {
+        start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        setBankConnected(false);
+        PacketFilter stall = network.dropPackets(packet -> packet.hasKind(MessageCase.FETCH));
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(3);
+        cluster.runFor(1_000);
+        long appliedPosition = firstPrimary.getNode().getState().getApplied().getPosition();
+        getWitness(Site.EAST).destroy();
+        firstPrimary.crash();
+        flipBit(firstPrimary, keys.get(1));
+        firstPrimary.damageStore(SimulatedKeyValueStore::damageRandomRow);
+        firstPrimary.verifyStore();
+
+        firstPrimary.start();
+        cluster.runFor(10_000);
+
+        assertThat(firstPrimary.getNode().getState().getApplied().getPosition())
+                .isGreaterThanOrEqualTo(appliedPosition);
+        stall.remove();
+        awaitGapStatus(keys.getFirst(), GapStatus.RECOVERED);
+        awaitGapStatus(keys.getLast(), GapStatus.RECOVERED);
+    }
+
+    @SeededTest
+    void servesABodySearchFromADamagedStateWithoutStopping(long seed) {
+        start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        setBankConnected(false);
+        network.dropPackets(packet -> packet.hasKind(MessageCase.FETCH));
+        cluster.runFor(1_000);
+        flipBit(firstPrimary, writePayouts(3).getLast());
+        getWitness(Site.EAST).destroy();
+        firstPrimary.verifyJournal();
+        runUntil("the log is trimmed through the damage", firstPrimary::isJournalIntact);
+        awaitPromotionAfter(firstPrimary::crash);
+        firstPrimary.start();
+        for (int i = 0; i < 100; i++) {
+            firstPrimary.damageStore(SimulatedKeyValueStore::damageRandomRow);
+        }
+        firstPrimary.verifyStore();
+        PacketFilter reads = network.dropPackets(matchTo(firstPrimary, MessageCase.CHUNK_READ));
+        cluster.runFor(1_000);
+        List<Packet> pages = recordPackets(matchFrom(firstPrimary, MessageCase.CHUNK_PAGE));
+
+        reads.remove();
+        cluster.runFor(15_000);
+
+        assertThat(pages).isNotEmpty();
+        assertThat(countPath("fault.damaged-row-read")).isZero();
+    }
+
+    @SeededTest
     void keepsTheLastBodiesInTheLogOfANodeThatRepairsItsState(long seed) {
         start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
         setBankConnected(false);

@@ -17,12 +17,14 @@ import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** Serves a node's committed log to followers, and its bodies to a reconciling primary. Every node runs one. */
@@ -131,18 +133,32 @@ public final class LogServer implements StateListener {
                 : ChunkPages.readPage(context.getLog(), read, context.getPageBytes());
     }
 
+    /** Returns {@code fallback} for damage that is being repaired, because that repair waits for the search to end. */
+    private <T> T readState(Supplier<T> read, T fallback) {
+        try {
+            return read.get();
+        } catch (DamagedStoreException e) {
+            if (!context.stateMachine().isRepairing()) {
+                throw e;
+            }
+            return fallback;
+        }
+    }
+
     /** Reads bodies that lie before the log's base, after a trim or a snapshot. */
     private ChunkPage readBodiesFromState(ChunkRead read) {
         long endPosition = Math.min(context.getLog().getBase().getPosition(), read.getEndPosition());
-        List<IndexEntry> entries =
-                context.getState().scanPositions(read.getAfterPosition(), endPosition, STATE_BODY_PAGE_ENTRIES);
+        List<IndexEntry> entries = readState(
+                () -> context.getState().scanPositions(read.getAfterPosition(), endPosition, STATE_BODY_PAGE_ENTRIES),
+                List.of());
         BodyList.Builder bodies = BodyList.newBuilder();
         long throughPosition = endPosition;
         long byteCount = 0;
         for (int index = 0; index < entries.size() && byteCount < context.getPageBytes(); index++) {
             IndexEntry entry = entries.get(index);
             throughPosition = entry.position();
-            StoredPayout payout = context.getState().getPayout(entry.idempotencyKey());
+            StoredPayout payout = readState(
+                    () -> context.getState().getPayout(entry.idempotencyKey()), StoredPayout.getDefaultInstance());
             ByteString body = payout.getBody().isEmpty() ? payout.getWithheldBody() : payout.getBody();
             if (!body.isEmpty()) {
                 bodies.addBodies(body);

@@ -26,6 +26,8 @@ public final class NodeLogRepair {
     private static final long CHECK_INTERVAL_MS = 250;
     private static final int MAX_ATTEMPTS = 2;
     private static final long WITNESS_TIMEOUT_MS = 20_000;
+    /** A repaired state may lack bodies that the log has. The primary gets this long to search the log for them. */
+    private static final long TRIM_DELAY_MS = 5_000;
 
     /** Stops a running node, which cannot lower its committed position. Its next start does that. */
     public static final class RestartRequiredException extends RuntimeException {
@@ -50,6 +52,7 @@ public final class NodeLogRepair {
     /** The end of an applied range that no peer could supply. */
     private long trimPosition;
 
+    private long lastStateRepairAtMs = ShardContext.NEVER_MS;
     private boolean running;
     private int failedAttemptCount;
 
@@ -83,10 +86,14 @@ public final class NodeLogRepair {
 
     private void repairIfDamaged() {
         context.logStore().completeRepair();
+        if (context.stateMachine().isRepairing()) {
+            lastStateRepairAtMs = context.getMonotonicMs();
+        }
         if (log.findDamage(0)
                         .filter(range -> range.endPosition() == trimPosition)
                         .isPresent()
-                && !context.getState().isReloading()) {
+                && !context.getState().isReloading()
+                && context.getMonotonicMs() - lastStateRepairAtMs >= TRIM_DELAY_MS) {
             context.stateMachine().flushAndTrimLog(trimPosition);
             return;
         }

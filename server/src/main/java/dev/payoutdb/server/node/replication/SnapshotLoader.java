@@ -119,7 +119,18 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
         boolean isAhead = applied.getPosition() > committed.getPosition() && applied.getEpoch() >= committed.getEpoch();
         return isAhead
                 || (context.stateMachine().isRepairing()
-                        && (isInLog(applied) || applied.getEpoch() > committed.getEpoch()));
+                        && ((isInLog(applied) && !precedesAppliedDamage(applied))
+                                || applied.getEpoch() > committed.getEpoch()));
+    }
+
+    /** Returns whether a state at {@code point} would have to apply a damaged chunk that the present state has passed. */
+    private boolean precedesAppliedDamage(LogPoint point) {
+        return !context.getState().isReloading()
+                && context.getLog()
+                        .findDamage(point.getPosition())
+                        .filter(range -> range.afterPosition()
+                                < context.getState().getApplied().getPosition())
+                        .isPresent();
     }
 
     private boolean isInLog(LogPoint point) {
