@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.History;
@@ -262,7 +263,8 @@ class RestoreTest extends ForcedScenario {
         for (PayoutRequest original : List.of(first, direct)) {
             operator.resolve(
                     awaitState(write(createSession(), original), PayoutState.UNCERTAIN), PayoutState.CANCELLED);
-            cluster.runFor(1_000);
+            assertThat(awaitState(original.getIdempotencyKey(), PayoutState.CANCELLED))
+                    .matches(payout -> !PayoutOutcomes.isOwed(payout) && !payout.getConflictOpen());
             assertThat(tryWrite(createSession(), createReplacement(original))).isInstanceOf(Result.Failure.class);
         }
         assertThat(awaitState(direct.getIdempotencyKey(), PayoutState.CANCELLED).getReplacedBy())

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a payout's row allows. */
 public final class PayoutRules {
+    static final String UNIDENTIFIED_RECEIPT_ID = "unidentified";
+
     private PayoutRules() {}
 
     /** Returns whether the payout may enter a batch: it is proven unsent, and its body is known. */
@@ -38,7 +40,11 @@ public final class PayoutRules {
                     "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
                             .formatted(payout.getState().name().toLowerCase(Locale.ROOT)));
         }
-        return result == PayoutState.PAID
+        // The conflict of a withheld key stays after the cancellation, so the payout is neither owed nor replaceable.
+        boolean cancelsWithheldKey = result == PayoutState.CANCELLED
+                && payout.getConflictingReceiptsList().stream()
+                        .allMatch(conflict -> conflict.getReceiptId().equals(UNIDENTIFIED_RECEIPT_ID));
+        return result == PayoutState.PAID || cancelsWithheldKey
                 ? Optional.empty()
                 : PayoutOutcomes.findPayingConflict(payout).map(PayoutOutcomes::describePayingConflict);
     }

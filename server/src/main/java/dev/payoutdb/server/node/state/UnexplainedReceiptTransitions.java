@@ -13,8 +13,9 @@ import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 /** Applies what an unexplained receipt means for the payout with its key, whether that exists already or comes later. */
 final class UnexplainedReceiptTransitions {
     /** Stands for a receipt that only an operator's inquiry has connected with a key. */
-    private static final Receipt UNIDENTIFIED_RECEIPT =
-            Receipt.newBuilder().setReceiptId("unidentified").build();
+    private static final Receipt UNIDENTIFIED_RECEIPT = Receipt.newBuilder()
+            .setReceiptId(PayoutRules.UNIDENTIFIED_RECEIPT_ID)
+            .build();
 
     private final ShardState state;
     private final ResultTransitions results;
@@ -32,6 +33,11 @@ final class UnexplainedReceiptTransitions {
 
     /** The bank may have paid {@code idempotencyKey} or a replacement of it, so it may be neither sent nor replaced. */
     void applyWithheldKey(String idempotencyKey, RecordStamp stamp) {
+        Ledger ledger = state.ledgers.find(stamp.epoch());
+        if (ledger != null && !ledger.getStart().hasHistory()) {
+            // A node that applied this record in format version 1 has no such finding, and all nodes must agree.
+            return;
+        }
         StoredPayoutOrBuilder payout = state.findPayoutView(idempotencyKey);
         if (payout == null
                 || (payout.getState() != PayoutState.PAID
