@@ -136,7 +136,9 @@ class SendingTest extends Scenario {
         awaitMatch(handovers);
         String gateway =
                 getModel().findPayout(key).getLastBatch().content().getBatch().getGateway();
-        network.dropPackets(packet -> packet.destination().equals(gateway) && !isBatchHandover(packet));
+        network.dropPackets(packet -> packet.destination().equals(gateway)
+                && !isBatchHandover(packet)
+                && !packet.source().startsWith("witness"));
         cluster.reloadTopology(new ClusterConfig());
         operator.failOver(eastReplica);
         runUntil("the promotion is reported", () -> getModel().getPromotedEpoch() > 1);

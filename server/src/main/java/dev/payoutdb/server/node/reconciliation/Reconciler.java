@@ -35,6 +35,8 @@ public final class Reconciler implements StateListener {
 
     private static final long SIGN_OFF_CHECK_INTERVAL_MS = 500;
 
+    private static final long OLDER_SEARCH_TIMEOUT_MS = 2_000;
+
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
@@ -109,6 +111,12 @@ public final class Reconciler implements StateListener {
             reconstructIfReady();
         });
         bodyRecovery.start(this::onBodySourcesRead);
+        // The searches for older, reconciled ledgers go on, and must not hold back a result that needs no body.
+        scope.repeat(OLDER_SEARCH_TIMEOUT_MS, () -> {
+            if (!bodiesSearched && countUnresolved() == 0) {
+                onBodySourcesRead();
+            }
+        });
         lookups.start();
         scope.repeat(SIGN_OFF_CHECK_INTERVAL_MS, this::onApplied);
         forcedRecovery.start();
