@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterDirectory;
+import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
@@ -276,6 +278,14 @@ abstract class OperatorCases {
                 .until(() -> Set.copyOf(operator.getJson("/v1/shards/1").findValuesAsText("applied_position"))
                                 .size()
                         == 1);
+        // No automatic failover may apply the new value before the forced one.
+        long failureTimeoutMs = new ObjectMapper()
+                .readTree(new ClusterDirectory(api.cluster.getDirectory())
+                        .getTopologyFile()
+                        .toFile())
+                .at("/settings/failure_timeout_ms")
+                .asLong(Setting.FAILURE_TIMEOUT_MS.getDefaultValue());
+        changeSettingInAllFiles("failure_timeout_ms", 600_000);
         api.cluster.kill("node-1-0");
         changeSettingInAllFiles("provider_request_bound_ms", 3_600_000);
 
@@ -299,11 +309,19 @@ abstract class OperatorCases {
                 .expectProblem(409, "precondition_failed");
         operator.post("/v1/shards/1/configuration/confirm", createConfirmation.apply("3600000"))
                 .expectStatus(200);
+        changeSettingInAllFiles("failure_timeout_ms", failureTimeoutMs);
         api.cluster.start("node-1-0");
         switchOverToEast(1);
     }
 
     private void changeSettingInAllFiles(String name, long value) throws IOException {
+        Map<Path, Integer> logSizes = new HashMap<>();
+        for (ClusterProcess process : api.cluster.getClusterFile().processes()) {
+            if (process.isRunning() && process.name().matches("witness.*|node-1-.*")) {
+                Path log = api.cluster.getDirectory().resolve("logs/" + process.name() + ".log");
+                logSizes.put(log, Files.readString(log).length());
+            }
+        }
         ObjectMapper mapper = new ObjectMapper();
         Path configDirectory = new ClusterDirectory(api.cluster.getDirectory())
                 .getTopologyFile()
@@ -315,11 +333,8 @@ abstract class OperatorCases {
                 mapper.writeValue(file.toFile(), topology);
             }
         }
-        try (DirectoryStream<Path> logs =
-                Files.newDirectoryStream(api.cluster.getDirectory().resolve("logs"), "witness*")) {
-            logs.forEach(
-                    log -> awaitCluster().until(() -> Files.readString(log).contains("Reloaded the topology file")));
-        }
+        logSizes.forEach((log, size) ->
+                awaitCluster().until(() -> Files.readString(log).lastIndexOf("Reloaded the topology file") >= size));
     }
 
     private long getEpoch(int shard) {
