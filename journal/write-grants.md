@@ -121,3 +121,6 @@ median from 75,800 to 75,500, from 86,200 to 96,600, and from 63,800 to 70,900 p
   write took over 200 ms: the gateway then preferred delivery to the bound. Which of the two happened was not recorded.
 - **Recorders hid the gateway's own fence from its tests.** They attested a held batch first, and another gateway paid it. Those
   three tests now drop the queries to recorders.
+- **Seven of 100,000 seeds left unsent payouts uncertain after an orderly stop.** In five, the salvage of a damaged store dropped the intact final
+  list with its page, so it now retries row by row. Seeds 23384 and 99514 still fail: the gateway is cut off from the bank, and its drain of 5 s
+  ends with a request unsettled, probably a refusal that awaits its lookup. Such a refusal is not stored, so no successor can verify it.

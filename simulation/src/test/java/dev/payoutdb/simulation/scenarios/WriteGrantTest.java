@@ -246,6 +246,26 @@ class WriteGrantTest extends Scenario {
     }
 
     @SeededTest
+    void attestsFromAFinalListThatPrecedesADamagedRow(long seed) {
+        start(seed);
+        cutGatewaysFromRecorders();
+        cluster.runFor(2_000);
+        PacketFilter reports = network.dropPackets(matchFrom(gateway, MessageCase.BATCH_REPORT));
+        PacketFilter handovers = network.dropPackets(matchBatchHandovers());
+        String key = writeUntilMatch(handovers);
+        handovers.remove();
+        byte[] formatVersionKey = {'V'};
+        gateway.damageStore(store -> store.damageRow(formatVersionKey));
+        gateway.stopInOrder(() -> {});
+        runUntil("the gateway stops", gateway::isShutDown);
+        gateway.start();
+        gateway.verifyStore();
+        runUntil("the store is salvaged", () -> !gateway.getStore().hasDamage());
+        reports.remove();
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
     void exposesOneFullRequestWhileTheLocalRecorderIsSlow(long seed) {
         start(seed);
         delayLocalProbeReplies(20);

@@ -47,11 +47,18 @@ public final class SalvagingKeyValueStore implements KeyValueStore {
     }
 
     private synchronized List<Row> copyRows(byte[] startKey, byte[] endKey, boolean backward) {
-        List<Row> rows =
-                backward ? scanBackward(startKey, endKey, COPY_ROW_COUNT) : scan(startKey, endKey, COPY_ROW_COUNT);
+        List<Row> rows = scanRows(startKey, endKey, COPY_ROW_COUNT, backward);
+        if (rows.isEmpty()) {
+            // A scan that reaches damage fails as a whole, although its first rows may be intact.
+            rows = scanRows(startKey, endKey, 1, backward);
+        }
         store.writeStaged(
                 rows.stream().map(row -> new Mutation(row.key(), row.value())).toList());
         return rows;
+    }
+
+    private List<Row> scanRows(byte[] startKey, byte[] endKey, int limit, boolean backward) {
+        return backward ? scanBackward(startKey, endKey, limit) : scan(startKey, endKey, limit);
     }
 
     @Override
