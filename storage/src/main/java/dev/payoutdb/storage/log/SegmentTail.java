@@ -15,6 +15,9 @@ final class SegmentTail implements SegmentScanner.Visitor {
     /** The end of the valid entries that follow {@link #lastWriteOffset} without interruption. */
     private long endOffset;
 
+    /** The end of the last valid entry, which may follow invalid bytes. */
+    private long lastEntryEndOffset;
+
     private boolean hasEndMarker;
 
     private SegmentTail(Segment segment) {
@@ -23,6 +26,7 @@ final class SegmentTail implements SegmentScanner.Visitor {
         scanner = new SegmentScanner(segment, fileSize);
         lastWriteOffset = segment.getHeader().getSize();
         endOffset = lastWriteOffset;
+        lastEntryEndOffset = lastWriteOffset;
     }
 
     static SegmentTail scanSegment(Segment segment) {
@@ -33,6 +37,7 @@ final class SegmentTail implements SegmentScanner.Visitor {
 
     @Override
     public void visitEntry(Entry entry, long offset) {
+        lastEntryEndOffset = offset + entry.getSize();
         if (entry.type() == EntryType.SEGMENT_END) {
             hasEndMarker = true;
             endOffset = offset;
@@ -55,7 +60,7 @@ final class SegmentTail implements SegmentScanner.Visitor {
 
     /** Returns the length of a segment that has a successor. Without its end marker, any of its bytes may have been entries. */
     long getClosedLength() {
-        return hasEndMarker ? endOffset : Math.max(fileSize, endOffset + Entry.HEADER_BYTES);
+        return hasEndMarker ? endOffset : Math.max(fileSize, lastEntryEndOffset + Entry.HEADER_BYTES);
     }
 
     /** Prepares the newest segment for further writes, and returns the offset of the next one. */

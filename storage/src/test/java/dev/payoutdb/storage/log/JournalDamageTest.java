@@ -130,6 +130,40 @@ class JournalDamageTest {
                 .isEqualTo(histories.stream().map(List::getLast).toList());
     }
 
+    @Test
+    void repairsADamagedSegmentThatIsTruncatedAtAnyOffsetBeforeALostHeader() {
+        random = new Random(1);
+        segmentBytes = 400;
+        for (int size = 200; size < 300; size++) {
+            List.copyOf(disk.listFiles()).forEach(disk::deleteFile);
+            openStore();
+            while (disk.listSegments().size() < 3) {
+                ShardLog log = store.getLog(0);
+                log.append(ShardModel.createChunk(1, log.getEnd().getPosition() + 1, 1, 5, random));
+                log.markCommitted(log.getEnd().getPosition());
+                store.sync(() -> {});
+                loop.runUntilIdle();
+            }
+            List<LogChunk> chunks = readVerifiedChunks(store.getLog(0));
+            store.close();
+            disk.getContent(disk.listSegments().getFirst())[190] ^= 1;
+            disk.openFile(disk.listSegments().getFirst()).truncate(size);
+            disk.getContent(disk.listSegments().get(1))[SegmentHeader.SEQUENCE_OFFSET] ^= 1;
+
+            openStore();
+            ShardLog log = store.getLog(0);
+            chunks.stream()
+                    .filter(chunk -> log.isDamagedAt(chunk.getFirstPosition()))
+                    .forEach(log::replaceChunk);
+            store.completeRepair();
+            loop.runUntilIdle();
+
+            assertThat(store.getDamagedFiles()).isEmpty();
+            assertThat(readVerifiedChunks(log)).isEqualTo(chunks);
+            store.close();
+        }
+    }
+
     private void damageSegment(String name) {
         // Zeros up to the end of the newest segment are an older journal, which no local check can recognize.
         int limit = countUsedBytes(name) - Entry.HEADER_BYTES;

@@ -125,12 +125,14 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
 
     /** Returns whether a state at {@code point} would have to apply a damaged chunk that the present state has passed. */
     private boolean precedesAppliedDamage(LogPoint point) {
-        return !context.getState().isReloading()
-                && context.getLog()
-                        .findDamage(point.getPosition())
-                        .filter(range -> range.afterPosition()
-                                < context.getState().getApplied().getPosition())
-                        .isPresent();
+        // A state that damage has suspended has no applied position.
+        long passedPosition = Math.max(
+                context.getState().getApplied().getPosition(),
+                context.stateMachine().getWrittenPosition());
+        return context.getLog()
+                .findDamage(point.getPosition())
+                .filter(range -> range.afterPosition() < passedPosition)
+                .isPresent();
     }
 
     private boolean isInLog(LogPoint point) {

@@ -350,6 +350,11 @@ public final class StateMachine {
         applyCommitted();
     }
 
+    /** Returns the position up to which the store has the state, although perhaps not durably. */
+    public long getWrittenPosition() {
+        return writtenPosition;
+    }
+
     /** Discards the log up to {@code position}, as far as the durable state makes it unnecessary. */
     public void trimLog(long position) {
         long trimPosition = Math.min(position, flushedPosition);
