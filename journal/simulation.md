@@ -334,6 +334,13 @@ stopped because it could not apply its log. It now refuses such a snapshot. The 
   of its state. A primary that has not searched it by then still misses those bodies.
 - Each search for bodies read a damaged row, and stopped the process. A repairing node now skips such rows (`servesABodySearchFromADamagedStateWithoutStopping`).
 
+On `a4124162`, which lacks those fixes, seeds 36832, 65088 and 81672 stopped in the same way. In 60709 the node stayed a primary that could never apply its epoch start.
+In 81398 the damage had already suspended the state, which then has no applied position, so the rule now also uses the written one. That case has no scripted test.
+
+In seed 92598, a segment had invalid bytes, was truncated 8 bytes after a later valid entry, and had lost its successor's header. Its length was derived from
+the first invalid byte, so the last hole was too small for a filler, and the repair threw. The length now follows the last valid entry
+(`repairsADamagedSegmentThatIsTruncatedAtAnyOffsetBeforeALostHeader`).
+
 ## A sealed primary that commits last
 
 In seed 1044 (`2c8236d6` with the store faults), the old primary got its last acknowledgements after its successor had committed the same
