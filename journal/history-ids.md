@@ -28,6 +28,9 @@ that `initdb` generates.
 - **The node, and not the router, guards reads.** A read with a token needs no contact with the primary, so a foreign node
   could answer it by position. A router that starts while the primary is down does not know the history. The node
   instead answers no read until a primary or two witnesses confirm it. That costs the token reads of a node that restarts while cut off from all of them.
+- **An empty node copies only a history that a primary or two witnesses have confirmed.** At first it trusted the majority of
+  the peers that it had heard, which just after a restart can be one foreign process. In 3 of 100,000 simulated runs, it then stored a
+  foreign node's late fetch reply. It now drops fetch replies and snapshot pages until their history is confirmed.
 - **A gateway tags its rows instead of going absent.** Its rows are independent facts, and an absent gateway would
   stop payments for no gain.
 - **Coordinators compare an ensemble ID before ZooKeeper starts.** A check afterwards is too late, because the database with

@@ -124,6 +124,33 @@ class HistoryIdTest extends Scenario {
         assertThat(statuses).isEmpty();
     }
 
+    @SeededTest
+    void copiesNoUnconfirmedHistoryToAnEmptyNode(long seed) {
+        createCluster(seed, new ClusterConfig());
+        List<Packet> fetches = recordPackets(matchFrom(westReplica, MessageCase.FETCH));
+        cluster.healAll();
+        cluster.runFor(2_000);
+        installRehearsalDisk(seed, standby);
+        PacketFilter partition =
+                network.dropPackets(packet -> packet.destination().equals(westReplica.getName())
+                        && !packet.source().equals(standby.getName()));
+        westReplica.destroy();
+        cluster.runFor(200);
+        westReplica.start();
+        List<Packet> replies = recordPackets(matchFrom(standby, MessageCase.FETCH_REPLY));
+
+        network.route(new Packet(
+                westReplica.getName(), standby.getName(), fetches.getFirst().envelope()));
+        cluster.runFor(1_000);
+
+        assertThat(replies).anyMatch(reply -> reply.envelope().getFetchReply().getChunksCount() > 0);
+        assertThat(westReplica.getNode().getState().getApplied().getPosition()).isZero();
+        partition.remove();
+        runUntil(
+                "the empty node has copied the primary's log",
+                () -> westReplica.getNode().getState().getApplied().getPosition() > 0);
+    }
+
     private void installRehearsalDisk(long seed, Machine machine) {
         machine.installForeignDisk(new Rehearsal(seed, cluster).copyDisk(machine.getName()));
         machine.start();

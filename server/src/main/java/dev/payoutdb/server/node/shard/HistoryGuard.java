@@ -171,21 +171,32 @@ public final class HistoryGuard implements Network, StateListener {
             announced = peer.history;
         }
         if (!Histories.areCompatible(getExpectedHistory(), peer.history)) {
-            confirmed &= countWitnesses(false) < WITNESS_QUORUM;
+            confirmed &= countWitnesses(own, false) < WITNESS_QUORUM;
             return false;
         }
         if (!confirmed) {
-            confirmed = envelope.hasPrimaryAnnouncement() || countWitnesses(true) >= WITNESS_QUORUM;
+            confirmed = envelope.hasPrimaryAnnouncement() || countWitnesses(own, true) >= WITNESS_QUORUM;
         }
-        return true;
+        boolean carriesData = envelope.hasFetchReply() || envelope.hasSnapshotPage();
+        return !carriesData || canCopyFrom(peer.history);
     }
 
-    /** Counts the witnesses that have a history, and whose compatibility with this node's is {@code compatible}. */
-    private long countWitnesses(boolean compatible) {
+    /** An empty node adopts the {@code history} that it copies, so a primary or a witness quorum must have confirmed it. */
+    private boolean canCopyFrom(History history) {
+        if (!Histories.isEmpty(own) || Histories.isEmpty(history)) {
+            return true;
+        }
+        return Histories.isEmpty(announced)
+                ? countWitnesses(history, true) >= WITNESS_QUORUM
+                : Histories.areCompatible(announced, history);
+    }
+
+    /** Counts the witnesses that have a history, and whose compatibility with {@code history} is {@code compatible}. */
+    private long countWitnesses(History history, boolean compatible) {
         return peers.values().stream()
                 .filter(peer -> peer.isWitness
                         && !Histories.isEmpty(peer.history)
-                        && Histories.areCompatible(own, peer.history) == compatible)
+                        && Histories.areCompatible(history, peer.history) == compatible)
                 .count();
     }
 
@@ -194,8 +205,8 @@ public final class HistoryGuard implements Network, StateListener {
     }
 
     private void reportConditions(Conditions.Sink sink) {
-        boolean isForeign =
-                !confirmed && (countWitnesses(false) >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
+        boolean isForeign = !confirmed
+                && (countWitnesses(own, false) >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
         peers.forEach((name, peer) -> {
             if (!isRecent(peer) || Histories.areCompatible(own, peer.history)) {
                 return;
