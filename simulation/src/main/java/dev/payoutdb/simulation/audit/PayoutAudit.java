@@ -206,6 +206,8 @@ final class PayoutAudit {
     private boolean isUncertaintyExplained(PayoutModel logged) {
         return !isResendExpected(logged)
                 && (cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
+                        || cluster.getBank()
+                                .wasRefusalUnverifiable(logged.getEvidence().getIdempotencyKey())
                         || (cluster.hasGatewayCrashed(logged.getLastBatch())
                                 && !cluster.getGrantMonitor().canAttest(logged)));
     }

@@ -11,7 +11,9 @@ import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.World;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,6 +31,9 @@ final class BankConnection implements BankProvider {
     private final String gatewayName;
     private final SimulatedEventLoop loop;
 
+    /** The keys that this incarnation saw refused and has not looked up yet, and whether the bank has failed such a lookup. */
+    private final Map<String, Boolean> lookupFailedByRefusedKey = new HashMap<>();
+
     BankConnection(World world, SimulatedBank bank, String gatewayName, SimulatedEventLoop loop) {
         this.world = world;
         this.bank = bank;
@@ -43,7 +48,12 @@ final class BankConnection implements BankProvider {
 
     @Override
     public boolean isReady() {
-        return bank.isConnected(gatewayName);
+        boolean isConnected = bank.isConnected(gatewayName);
+        if (!isConnected) {
+            // A gateway attempts no lookup through an adapter that is not ready.
+            lookupFailedByRefusedKey.replaceAll((_, _) -> true);
+        }
+        return isConnected;
     }
 
     @Override
@@ -76,7 +86,14 @@ final class BankConnection implements BankProvider {
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         verify(idempotencyKeys.size() <= MAX_LOOKUP_KEYS, "request-size", "Looked up %s keys", idempotencyKeys.size());
         List<String> keys = List.copyOf(idempotencyKeys);
-        readReceipts(() -> bank.lookUpReceipts(keys), onResult);
+        readReceipts(() -> bank.lookUpReceipts(keys), result -> {
+            if (result instanceof ReadResult.Page) {
+                keys.forEach(lookupFailedByRefusedKey::remove);
+            } else {
+                keys.forEach(key -> lookupFailedByRefusedKey.replace(key, true));
+            }
+            onResult.accept(result);
+        });
     }
 
     @Override
@@ -90,11 +107,11 @@ final class BankConnection implements BankProvider {
         SeededRandom random = world.random();
         if (random.drawChance(faults.throttleProbability())) {
             world.trace().countPath("bank.throttled");
-            bank.refuseRequest(payouts, false);
+            refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
         } else if (bank.hasUnacceptablePayout(payouts) || drawIfEnabled(faults.rejectionProbability())) {
             world.trace().countPath("bank.rejected");
-            bank.refuseRequest(payouts, true);
+            refuseRequest(payouts, true);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Rejected("HTTP 422", true));
         } else if (random.drawChance(faults.lostRequestProbability())) {
             world.trace().countPath("bank.lost-request");
@@ -108,6 +125,15 @@ final class BankConnection implements BankProvider {
         } else {
             bank.acceptRequest(payouts, drawOneWayMs(), receipts -> answerRequest(receipts, onResult));
         }
+    }
+
+    private void refuseRequest(List<PayoutRequest> payouts, boolean isRejection) {
+        bank.refuseRequest(payouts, isRejection);
+        payouts.forEach(payout -> lookupFailedByRefusedKey.put(payout.getIdempotencyKey(), false));
+    }
+
+    boolean hasFailedEveryRefusalLookup(String idempotencyKey) {
+        return lookupFailedByRefusedKey.getOrDefault(idempotencyKey, false);
     }
 
     private void answerRequest(List<Receipt> receipts, Consumer<SubmitResult> onResult) {

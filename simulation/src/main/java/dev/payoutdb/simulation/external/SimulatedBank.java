@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The provider's receipt log. It knows no epochs and never deduplicates: a second arrival of a key is a violation. */
 public final class SimulatedBank {
+    private record GatewayConnection(String gatewayName, SimulatedEventLoop loop, BankConnection connection) {}
+
     private static final String REWRITTEN_NAME_SUFFIX = " (VERIFIED)";
     private static final int SOLE_REJECTIONS_BEFORE_OPERATOR = 5;
 
@@ -54,6 +56,7 @@ public final class SimulatedBank {
     private final Set<String> disconnectedGateways = new HashSet<>();
     private final List<BiConsumer<String, PayoutRequest>> sendObservers = new ArrayList<>();
     private final Set<String> unacceptableKeys = new HashSet<>();
+    private final List<GatewayConnection> connections = new ArrayList<>();
     private final Set<String> refusedKeys = new HashSet<>();
     private final Multiset<String> soleRejections = HashMultiset.create();
     private final Map<String, Arrival> returnsByKey = new HashMap<>();
@@ -74,7 +77,18 @@ public final class SimulatedBank {
 
     /** Returns the adapter for one incarnation of {@code gatewayName}. */
     public BankProvider connect(String gatewayName, SimulatedEventLoop loop) {
-        return new BankConnection(world, this, gatewayName, loop);
+        BankConnection connection = new BankConnection(world, this, gatewayName, loop);
+        connections.add(new GatewayConnection(gatewayName, loop, connection));
+        return connection;
+    }
+
+    /** Returns whether a gateway incarnation ended after the bank had refused the key and then failed all its lookups. */
+    public boolean wasRefusalUnverifiable(String idempotencyKey) {
+        Map<String, SimulatedEventLoop> newestLoops = new HashMap<>();
+        connections.forEach(entry -> newestLoops.put(entry.gatewayName(), entry.loop()));
+        return connections.stream()
+                .anyMatch(entry -> !entry.loop().equals(newestLoops.get(entry.gatewayName()))
+                        && entry.connection().hasFailedEveryRefusalLookup(idempotencyKey));
     }
 
     /** Shows {@code observer} the gateway and each payout of a request, when its first byte is written. */
