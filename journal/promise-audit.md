@@ -7,8 +7,49 @@ repository.
 
 **Result at `2e6c8bd`, the code of release 0.3.0.** In 18 runs with 2,960,862 acknowledged keys and 145 promotions, no
 acknowledged payout was lost outside a forced failover's unknown range, no key or replacement chain arrived twice, and no read
-broke its token or budget. Every run passed every check at its first attempt. Of the 20 findings of all passes, none is open.
-Finding 18 leaves a documented limit. [Not covered](#not-covered) lists what no pass has checked.
+broke its token or budget. Every run passed every check at its first attempt. Of the 20 findings up to that release, none is open.
+Finding 18 leaves a documented limit. [Not covered](#not-covered) lists what those passes did not check.
+
+## Audit of 0.4.0
+
+A model that had not read the implementation wrote a new client, mock bank and checker. The checker counts payments for each worker's
+wage as well as arrivals for each key. It detected all 23 kinds of violation that were planted in a record.
+
+**Result at `a4124162`.** In 20 local scenarios with 304,756 acknowledged keys and 60 promotions, no key arrived twice, except for the
+one resend of a dropped request that `provider_request_bound_ms` permits. No worker was paid twice. 16 scenarios passed. The four that lose
+history failed with the last finding below. After its fix, those four passed unchanged at `6a777ae0`. The other 16 were not repeated there.
+
+The scenarios covered a region's loss with a gap and a backlog; chained failovers; gateway and recorder deaths; SIGKILL of the whole
+cluster; declared and undeclared restores; a forced failover; wrong topology files; old, foreign, truncated and bit-flipped stores; a
+misbehaving bank; evidence-only mode; and an upgrade from 0.3.0 during an incident.
+
+| Promise | Evidence at `a4124162` |
+|---|---|
+| P1, and exact ledgers | 328,600 acknowledgements; 90 ledgers with 77,898 entries. Lost history was checked after the payrolls were run again. |
+| P2, and one payment for each wage | 290,932 keys at the bank, 15,537 replacement chains and 1,482 returns |
+| P3 | 31,149 answers against a session, and 331,817 against a staleness budget |
+| P4, and pauses | 284,642 creations, 290,932 arrivals and 59,061 paused payouts |
+| Cancellations hold | 1,562 acknowledged for payouts, and 149 for pay runs |
+| The change feed and pay run totals | 307,508 final states and 319 runs |
+| `status` is true | 687 reports of a dead process, 1,520 payout counts and 1,124 owed totals |
+
+Some unsent payouts became `uncertain` and needed an operator, within the documented limits: 782 in the scenario that loses regions while
+the bank throttles, and 255 where the bank dropped or rejected requests. Nine faults of a gateway, with or without its recorder, left none.
+
+| Finding | Outcome |
+|---|---|
+| After a restore or a forced failover, a payout whose replacement was paid could be replaced again. One run paid 107 workers twice. | Fixed, and checked again |
+| The restore procedure repeated cancellations before their payouts existed, so the later payrolls paid them. | The procedure is corrected, and was checked again. Nothing enforces its pause. |
+| The README promised that a site's loss needs no operator. | Corrected |
+| In evidence-only mode, a repeated reissue could not recover an unresolved one if the bank had altered the name. | The manual has a workaround, which was checked. |
+| The first payout of a lost chain of three stayed `uncertain` and owed, and could not be cancelled. | Fixed, and checked again. Some withheld payouts still raise `receipt_conflict`; settling that was not checked. |
+
+Some checks were corrected after they failed in the first pass. The feed's cursor survives a restore. A node that exits for a damaged row
+is restarted. Altered receipts block a sign-off. A restore may lose an unsent replacement, and may rebuild a sent one into a cancelled
+run. Only pending reissues need the workaround. No second reader had confirmed these changes when the audit ended.
+
+This audit did not cover separate machines, the loss of unsynced writes, more than two shards, peak load, speed goals, payouts of the
+maximum size, full disks or witnesses, a change to another bank, credentials, the SDK, the console or alerts.
 
 ## Audit of 0.3.0
 
