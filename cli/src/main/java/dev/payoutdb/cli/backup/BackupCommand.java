@@ -11,6 +11,7 @@ import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException.UnavailableException;
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.testbed.cluster.ClusterFile;
@@ -132,7 +133,7 @@ public final class BackupCommand {
                     backup.writeShard(shard, rows, limiter);
                     StateHeader header = backup.readHeader(shard);
                     return new CopiedShard(header.getClusterId(), backup.describeShard(shard, header));
-                } catch (IOException e) {
+                } catch (IOException | UnavailableException e) {
                     String message = "Attempt %d to copy shard %d failed: %s".formatted(attempt, shard, e);
                     if (attempt == MAX_ATTEMPTS_PER_SHARD) {
                         throw new CommandException(message + ". The backup is not finished.", e);

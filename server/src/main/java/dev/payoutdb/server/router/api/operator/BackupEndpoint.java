@@ -27,6 +27,8 @@ public final class BackupEndpoint {
     /** Small, because the loop that copies a page also forwards payouts. */
     private static final int PAGE_BYTES = 32 << 10;
 
+    private static final long RESERVED_BYTES = 3L * PAGE_BYTES;
+
     /** The client's rate limit alone allows bursts as large as the socket buffers, which saturate the loop. */
     private static final long PAGE_DELAY_MS = 3;
 
@@ -44,7 +46,7 @@ public final class BackupEndpoint {
         String follower = selectFollower(
                 client.getPathShard(exchange),
                 exchange.getQuery().getMaxStalenessMs().orElse(DEFAULT_MAX_STALENESS_MS));
-        exchange.reserve(3L * PAGE_BYTES);
+        exchange.reserve(RESERVED_BYTES);
         exchange.setServedBy(follower);
         requestPage(exchange, follower, environment.createRandomId(), ByteString.EMPTY);
     }
@@ -104,6 +106,7 @@ public final class BackupEndpoint {
             exchange.endStream(Buffer.buffer());
             return;
         }
+        exchange.renewReservation(RESERVED_BYTES);
         if (isFirst) {
             exchange.startStream("application/octet-stream");
         }
