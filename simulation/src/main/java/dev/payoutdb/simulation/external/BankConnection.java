@@ -23,6 +23,7 @@ final class BankConnection implements BankProvider {
     private static final long MAX_ONE_WAY_MS = 30;
     private static final long MAX_QUEUE_NANOS = 2_000_000;
     private static final int MAX_LOOKUP_KEYS = 1_000;
+    private static final long MAX_LOOKUP_BACKOFF_MS = 10_000;
     /** Below the default {@code refusal_lookup_delay_ms}, as docs/guarantees.md requires of a bank that refuses falsely. */
     private static final long MAX_REFUSED_VISIBILITY_DELAY_MS = 900;
 
@@ -31,8 +32,10 @@ final class BankConnection implements BankProvider {
     private final String gatewayName;
     private final SimulatedEventLoop loop;
 
-    /** The keys that this incarnation saw refused and has not looked up yet, and whether the bank has failed such a lookup. */
-    private final Map<String, Boolean> lookupFailedByRefusedKey = new HashMap<>();
+    /** The keys that this incarnation saw refused and has not looked up yet, and when such a lookup last failed. */
+    private final Map<String, Long> lookupFailedAtMs = new HashMap<>();
+
+    private long lastPollAtMs;
 
     BankConnection(World world, SimulatedBank bank, String gatewayName, SimulatedEventLoop loop) {
         this.world = world;
@@ -48,10 +51,11 @@ final class BankConnection implements BankProvider {
 
     @Override
     public boolean isReady() {
+        lastPollAtMs = world.scheduler().getNowMs();
         boolean isConnected = bank.isConnected(gatewayName);
         if (!isConnected) {
             // A gateway attempts no lookup through an adapter that is not ready.
-            lookupFailedByRefusedKey.replaceAll((_, _) -> true);
+            lookupFailedAtMs.replaceAll((_, _) -> lastPollAtMs);
         }
         return isConnected;
     }
@@ -88,9 +92,10 @@ final class BankConnection implements BankProvider {
         List<String> keys = List.copyOf(idempotencyKeys);
         readReceipts(() -> bank.lookUpReceipts(keys), result -> {
             if (result instanceof ReadResult.Page) {
-                keys.forEach(lookupFailedByRefusedKey::remove);
+                keys.forEach(lookupFailedAtMs::remove);
             } else {
-                keys.forEach(key -> lookupFailedByRefusedKey.replace(key, true));
+                keys.forEach(
+                        key -> lookupFailedAtMs.replace(key, world.scheduler().getNowMs()));
             }
             onResult.accept(result);
         });
@@ -129,11 +134,15 @@ final class BankConnection implements BankProvider {
 
     private void refuseRequest(List<PayoutRequest> payouts, boolean isRejection) {
         bank.refuseRequest(payouts, isRejection);
-        payouts.forEach(payout -> lookupFailedByRefusedKey.put(payout.getIdempotencyKey(), false));
+        payouts.forEach(payout -> lookupFailedAtMs.put(payout.getIdempotencyKey(), Long.MIN_VALUE));
     }
 
     boolean hasFailedEveryRefusalLookup(String idempotencyKey) {
-        return lookupFailedByRefusedKey.getOrDefault(idempotencyKey, false);
+        return lookupFailedAtMs.getOrDefault(idempotencyKey, Long.MIN_VALUE) >= lastPollAtMs - MAX_LOOKUP_BACKOFF_MS;
+    }
+
+    void forgetRefusals(List<PayoutRequest> payouts) {
+        payouts.forEach(payout -> lookupFailedAtMs.remove(payout.getIdempotencyKey()));
     }
 
     private void answerRequest(List<Receipt> receipts, Consumer<SubmitResult> onResult) {

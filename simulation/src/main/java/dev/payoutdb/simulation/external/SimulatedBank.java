@@ -289,6 +289,7 @@ public final class SimulatedBank {
     }
 
     void observeSend(String gatewayName, List<PayoutRequest> payouts) {
+        connections.forEach(entry -> entry.connection().forgetRefusals(payouts));
         for (PayoutRequest payout : payouts) {
             sendObservers.forEach(observer -> observer.accept(gatewayName, payout));
             verify(
