@@ -247,3 +247,24 @@ Case 1 on the idle machine, alternately, five times each:
 
 The total is unchanged within the noise. From seal to sign-off, four of five runs are above the old range, by about 0.1 s at the median.
 Earlier runs of 0.2.0 took 0.61 to 0.88 s, so that may be noise too. It was not profiled.
+
+## Release 0.4.0 against 0.3.0
+
+`bench failover --shards 1 --connections 1024 --warm-up 10 --gap 50000 --preload`, alternately. Times are in ms. The last column is the vCPU time that the run spent
+waiting for the host. The first three runs of 0.4.0 are at 50d252d. The fourth is at a412416 with a backup fix, and that pair ran on another machine of the same type.
+
+| Release | Sealed | Gap copied | Promoted | Signed off | Paying again | Acknowledgement p50 during the payroll | Preload, payouts/s | Host wait, s |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 1,615 | 1,622 | 2,076 | 2,269 | 2,543 | 354 | 18,355 | 404 |
+| 0.4.0 | 1,608 | 1,618 | 2,399 | 2,698 | 2,859 | 700 | 21,317 | 226 |
+| 0.3.0 | 1,590 | 1,598 | 2,051 | 2,281 | 2,547 | 303 | 36,241 | 0 |
+| 0.4.0 | 1,572 | 1,591 | 2,024 | 2,255 | 2,598 | 606 | 28,653 | 0 |
+| 0.3.0 | 1,596 | 1,618 | 2,051 | 2,312 | 2,576 | 375 | 31,290 | 61 |
+| 0.4.0 | 1,598 | 1,604 | 2,341 | 2,608 | 2,832 | 623 | 16,752 | 574 |
+| 0.3.0 | 1,598 | 1,619 | 2,028 | 2,217 | 2,486 | 352 | 32,028 | 2 |
+| 0.4.0 | 1,591 | 1,616 | 2,195 | 2,474 | 2,806 | 594 | 27,365 | 1 |
+
+0.4.0 is slower in every pair, mostly between the gap's copy and the promotion. The standby's loop then opens the ledger and restores bodies, and the gateways'
+fence replies share that loop. Its profile showed no new dominant function, and the change that causes the difference was not found. Bulk loads are slower too, by 15 and 21% in the quiet pairs.
+
+**Wrong guess: a full collection.** A run with a collector log took 721 ms for that phase, and had none.

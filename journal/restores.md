@@ -37,9 +37,31 @@ injected into the restored one, and the operator confirmed only one of two resto
 |---|---|
 | RocksDB checkpoints on each follower's machine | Cheapest, but an operator must collect 40 directories, and they depend on RocksDB's format. |
 | The export API | It masks account numbers, lacks claims and batches, and loads the primaries. |
-| **A follower's snapshot, streamed through a router** | One command, with the code that already fills an empty follower. The router's loop copies every byte, so pages are 256 KiB and the client limits the rate. |
+| **A follower's snapshot, streamed through a router** | One command, with the code that already fills an empty follower. The router's loop copies every byte, so pages are small and paced. |
 
 A consistent cut across shards is unnecessary, because a restore rebuilds the claims from all shards and reads the bank's log from each shard's own cursor.
 No role could read a whole account number before, so backups got a role of their own instead of widening the operator's.
 
 A restored node starts a new history by itself only if all three witnesses are empty. Restored into a running cluster by mistake, it counts as foreign.
+
+## The cost of a backup
+
+A backup should slow acknowledgements by under 10%. The first measurement started a new generator for each window, on a cluster that was still warming up. Its p99 went from
+112, 69 and 39 ms to 244, 108 and 54 ms. `bench overhead` now alternates the windows under one load. Each row is one run of `benchmarks/backup-cost --warm-up 45`, with
+its three pairs in ms, without and with a backup. The rows ran on different machines of one type.
+
+| Version | p50 | p99 | Duration | vCPU time spent waiting for the host |
+|---|---|---|---|---|
+| Pages of 256 KiB, 20 MiB/s (b3a3639) | 34.8/34.6, 33.5/33.8, 33.0/34.0 | 48.4/53.8, 39.4/45.8, 38.4/48.1 | 33 to 34 s | 146 s |
+| Pages of 32 KiB, 3 ms apart, 10 MiB/s, with the fix below | 32.5/41.0, 40.2/32.8, 32.1/32.5 | 38.1/80.9, 55.6/50.7, 36.6/37.6 | 65 to 69 s | 202 s |
+
+In the last pair the rise of p99 fell from 25% to 3%, while p99.9 still went from 40 to 86 ms. One pair does not prove a gain. The second run's slow period includes a
+baseline, which points to the host, but the host's load was recorded only for the whole run.
+
+Small pages shorten each task of the router's loop, and cost more in all. For 101 MB on a busy machine, the loop used 2.1, 0.39 and 0.42 CPU seconds in three successive
+backups with large pages, and 1.8, 1.08 and 1.06 with small ones. That is about 1 ms against 0.3 ms for a page, once warm. The effects of the command's own CPU time
+and of its fsync on the cluster's disk were not isolated.
+
+**Failure: no shard's stream could last over 60 s.** The lower rate exposed it. The router closed the connection when the buffer reservation timed out, because no page renewed it.
+The command then did not retry, because it caught `IOException`, and the SDK throws an unchecked exception. After the fix (67ba0b0), a backup of 80 s at `--max-rate 1`
+finished, and so did one whose follower was killed. Both were run by hand, and no automated test covers them.
