@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,20 +166,23 @@ class HealthIT {
         api.configureProvider("throttle_probability", 1);
         List<ObjectNode> throttled = List.of(createPayout("bank-throttles", "worker", 123_456));
         api.submit(throttled);
-        // A refusal counts only after a lookup, which the bank throttles too.
-        awaitBankProblem("uncertain");
+        // It stays pending if the bank refuses before the body is written. Otherwise it awaits a lookup, which is
+        // throttled too.
+        awaitBankProblem("pending", "uncertain");
         api.configureProvider("throttle_probability", 0);
         api.awaitState(throttled, "paid");
     }
 
-    private static void awaitBankProblem(String expectedState) {
+    private static void awaitBankProblem(String... expectedStates) {
         awaitCluster().untilAsserted(() -> {
             JsonNode health = api.auditor.getJson("/v1/health");
             assertThat(health.get("conditions"))
                     .anyMatch(condition -> condition.get("title").asText().startsWith("bank"));
             assertThat(health.get("status").asText()).isEqualTo("critical");
             assertThat(health.at("/owed/summary").asText())
-                    .isEqualTo("1 payout (1,234.56 USD): 1 " + expectedState + ".");
+                    .isIn(Stream.of(expectedStates)
+                            .map("1 payout (1,234.56 USD): 1 %s."::formatted)
+                            .toList());
         });
     }
 

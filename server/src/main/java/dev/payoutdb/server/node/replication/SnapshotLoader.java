@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -142,7 +143,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     @Override
     public void onComplete(StateHeader header) {
         LogPoint applied = header.getApplied();
-        awaitsBodySearch = header.getUnresolvedCount() > 0 && !searchedForBodies && !isInLog(applied);
+        awaitsBodySearch = !isInLog(applied) && !searchedForBodies && ShardState.lacksStagedBodies(store);
         if (awaitsBodySearch) {
             onFailed("it has unresolved payouts, and the primary has not searched this node's log for their bodies");
             return;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.ReceiptConflict;
@@ -12,6 +13,7 @@ import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredConfiguration;
+import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -353,5 +355,22 @@ public final class ShardState implements StateView {
 
     public List<StoredOperatorAction> scanActions(long afterPosition, int limit) {
         return List.copyOf(tables.actions.scan(afterPosition, limit).values());
+    }
+
+    /** Returns whether the staged snapshot has a ledger entry without its body, also a closed one, which a reissue would need. */
+    public static boolean lacksStagedBodies(KeyValueStore store) {
+        byte[] startKey = {StateTables.LEDGER_PREFIX};
+        while (true) {
+            List<KeyValueStore.Row> rows = store.scanStaged(startKey, 1);
+            if (rows.isEmpty() || rows.getFirst().key()[0] != StateTables.LEDGER_PREFIX) {
+                return false;
+            }
+            KeyValueStore.Row row = rows.getFirst();
+            if (Protos.parse(StoredLedger.parser(), row.value()).getTotalsList().stream()
+                    .anyMatch(total -> total.getGapStatus() == GapStatus.UNRESOLVED && total.getCount() > 0)) {
+                return true;
+            }
+            startKey = Arrays.copyOf(row.key(), row.key().length + 1);
+        }
     }
 }
