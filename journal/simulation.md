@@ -354,3 +354,26 @@ The first guess, a refill that skips a witness's damaged chunk, was wrong: the c
 On `e4f7614f`, 3 of 900 seeds failed `version-reused` on a replacement. In the two whose traces show both rows, `replaces_paid_payout` had changed without a new version.
 That is intended only for payouts of format version 1, which that commit recognized by a missing `payment_hash`. No payout had one yet.
 The epoch start of the payout's commit now decides, and neither the 20,000 seeds on `936f5365` nor the 10,000 on `dfa52787` failed that check.
+
+## The large runs of release 0.4.0
+
+| Commit | Seeds from 0 | Failures |
+|---|---|---|
+| `936f536` | 20,000 | 199, of which 192 were in the new restore mode |
+| `dfa52787` | 10,000 | 9 |
+| `a4124162` | 100,100 | 17 |
+| `94d0f3f9`, without its change to backups | 100,000 | 1 |
+| `81495de4`, likewise | 100,000 | None |
+
+The last run repeats the seeds that found the faults, so it shows that those are fixed, and not that a new range would pass.
+
+- **Seed 29256.** After a power cut, an empty ledger waited over 60 s for its result, because the body searches for six older, signed-off
+  ledgers came first. A result that needs no body now waits for them for at most 2 s. It has no scripted test.
+- **Seed 1671.** A repairing node replaced its log with a snapshot, and so lost the only body of a cancelled entry. It had asked the header's
+  count of unresolved entries, which omits closed ones. It now reads the snapshot's ledgers. It has no scripted test.
+- **Seeds 23384 and 99514** were faults of the check. The bank refused a request, and was then unreachable or failed the lookups until the
+  gateway had stopped, so the payouts were rightly uncertain. A model's review found the first exemption too broad: it also excused a gateway that gave
+  up while the bank was healthy. Storing unverified refusals for the gateway's next start would remove the case.
+
+Of 103 mutants on `a4124162`, `batch-deadline` survived. Its test dropped every message to the gateway, which now included the write
+grant, so the gateway could not send in any case. With the grants let through, the mutant fails it.
