@@ -83,6 +83,7 @@ public final class MessagePolicy {
                     FOLLOWER_REPORT,
                     PRIMARY_ANNOUNCEMENT,
                     SWITCHOVER_OFFER,
+                    SWITCHOVER_REQUEST,
                     LOG_SUMMARY_QUERY,
                     LOG_SUMMARY -> new Rule(Lane.CONTROL, shardNode, shardNode);
             case CLAIM_SCAN, CLAIM_SCAN_REPLY, RECEIPT_NOTICE, RECEIPT_NOTICE_REPLY ->
