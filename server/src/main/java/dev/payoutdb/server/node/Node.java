@@ -18,7 +18,6 @@ import dev.payoutdb.server.node.failover.FailureDetector;
 import dev.payoutdb.server.node.failover.PromotionPlan;
 import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
-import dev.payoutdb.server.node.reconciliation.SourcePrefetch;
 import dev.payoutdb.server.node.replication.LogServer;
 import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
@@ -57,7 +56,6 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final StateRepair stateRepair;
     private final ReadService reads;
     private final FailureDetector detector;
-    private final SourcePrefetch sourcePrefetch = new SourcePrefetch();
     private final StatusPublisher statusPublisher;
     private Scope roleScope;
     private NodeRole role = new NodeRole.Starting();
@@ -187,13 +185,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     @Override
-    public void prepareRecovery(Optional<String> bodyWitness, long gapEndPosition) {
-        sourcePrefetch.start(context, bodyWitness, gapEndPosition);
-    }
-
-    @Override
     public void cancelRecoveryPreparation() {
-        sourcePrefetch.cancel();
         context.stateMachine().stopSpeculation();
     }
 
@@ -208,7 +200,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void becomePrimary(Leadership leadership) {
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
-        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, sourcePrefetch));
+        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership));
         primary.start(() -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();

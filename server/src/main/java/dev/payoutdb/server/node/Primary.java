@@ -85,8 +85,8 @@ final class Primary implements NodeRole, WitnessRetention {
     private boolean active;
     private boolean reconciled;
 
-    Primary(ShardContext context, Scope scope, Leadership leadership, SourcePrefetch prefetch) {
-        this.prefetch = prefetch;
+    Primary(ShardContext context, Scope scope, Leadership leadership) {
+        prefetch = new SourcePrefetch();
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;

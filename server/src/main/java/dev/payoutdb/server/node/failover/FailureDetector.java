@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +56,6 @@ public final class FailureDetector {
 
         /** Returns the standby that the last primary announced, or an empty string. */
         String getAnnouncedStandby();
-
-        /** Reads what the cross-check of a gap up to {@code gapEndPosition} will need, in case this node is promoted. */
-        void prepareRecovery(Optional<String> bodyWitness, long gapEndPosition);
 
         void cancelRecoveryPreparation();
 
@@ -258,13 +254,6 @@ public final class FailureDetector {
                         witness, requireNonNull(logs.get(witness)).getEndPosition()))
                 .toList();
         prefetch = new EvidencePrefetch(context, sources, quorumPosition);
-        String primarySite = context.getSite(holder.getNode());
-        host.prepareRecovery(
-                longestFirst.stream()
-                        .filter(witness -> context.areRemoteBodiesEnabled()
-                                || context.getSite(witness).equals(primarySite))
-                        .findFirst(),
-                endPosition);
     }
 
     private void cancelPrefetch() {

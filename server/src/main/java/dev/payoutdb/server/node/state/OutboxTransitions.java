@@ -54,8 +54,8 @@ final class OutboxTransitions {
         long batchPosition = outcome.getBatchPosition();
         switch (outcome.getDisposition()) {
             case RECEIPTS_ONLY -> {}
-            case ABANDONED -> closeBatch(batchPosition).forEach(key -> releaseMember(key, batchPosition, stamp));
-            case CLOSED -> closeBatch(batchPosition).forEach(key -> markUncertain(key, stamp));
+            case ABANDONED -> closeBatch(outcome, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
+            case CLOSED -> closeBatch(outcome, stamp).forEach(key -> markUncertain(key, stamp));
             case OVERDUE -> markOverdue(batchPosition, stamp);
             case PROVEN_UNSENT ->
                 outcome.getUnsentKeysList().forEach(key -> {
@@ -68,12 +68,16 @@ final class OutboxTransitions {
     }
 
     /** Removes an open batch, and returns its members. A second final outcome finds none. */
-    private List<String> closeBatch(long batchPosition) {
+    private List<String> closeBatch(BatchOutcome outcome, RecordStamp stamp) {
+        long batchPosition = outcome.getBatchPosition();
         StoredBatch batch = state.openBatches.remove(batchPosition);
         if (batch == null) {
             return List.of();
         }
         state.tables.batches.delete(batchPosition);
+        for (StateListener listener : state.getListeners()) {
+            listener.onBatchClosed(batch.getBatch(), outcome, stamp.position());
+        }
         return batch.getBatch().getIdempotencyKeysList();
     }
 
