@@ -2,18 +2,30 @@ package dev.payoutdb.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Relay;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The lane of each message type, and which processes may send and receive it. */
 public final class MessagePolicy {
+    private static final Set<Envelope.MessageCase> RELAYED_TYPES = Sets.immutableEnumSet(
+            Envelope.MessageCase.STATUS_QUERY,
+            Envelope.MessageCase.NODE_STATUS,
+            Envelope.MessageCase.CLAIM_REQUEST,
+            Envelope.MessageCase.CLAIM_REPLY,
+            Envelope.MessageCase.WRITE_REQUEST,
+            Envelope.MessageCase.WRITE_REPLY,
+            Envelope.MessageCase.ADMIN_REQUEST,
+            Envelope.MessageCase.ADMIN_REPLY);
     private static final Map<Envelope.MessageCase, Rule> RULES = new EnumMap<>(Envelope.MessageCase.class);
 
     static {
@@ -54,6 +66,7 @@ public final class MessagePolicy {
     /** The switch has no default, so that a new message type does not compile until it has a rule. */
     private static Rule createRule(Envelope.MessageCase type) {
         List<Party> shardNode = List.of(Party.SHARD_NODE);
+        List<Party> claimants = List.of(Party.ROUTER, Party.ANY_NODE);
         List<Party> logHolders = List.of(Party.SHARD_NODE, Party.WITNESS);
         List<Party> witnessReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
         List<Party> snapshotReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
@@ -61,8 +74,10 @@ public final class MessagePolicy {
         List<Party> clusterReaders = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.ROUTER);
         List<Party> healthReporters = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.COORDINATOR);
         return switch (type) {
-            case CLAIM_REQUEST, WRITE_REQUEST, READ_REQUEST -> new Rule(Lane.CONTROL, Party.ROUTER, Party.SHARD_NODE);
-            case CLAIM_REPLY, WRITE_REPLY, READ_REPLY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.ROUTER);
+            case CLAIM_REQUEST -> new Rule(Lane.CONTROL, claimants, shardNode);
+            case CLAIM_REPLY -> new Rule(Lane.CONTROL, shardNode, claimants);
+            case WRITE_REQUEST, READ_REQUEST -> new Rule(Lane.CONTROL, Party.ROUTER, Party.SHARD_NODE);
+            case WRITE_REPLY, READ_REPLY -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.ROUTER);
             case ADMIN_REQUEST -> new Rule(Lane.BULK, Party.ROUTER, Party.SHARD_NODE);
             case ADMIN_REPLY -> new Rule(Lane.BULK, Party.SHARD_NODE, Party.ROUTER);
             case STATUS_QUERY -> new Rule(Lane.CONTROL, statusReaders, List.of(Party.ANY_NODE));
@@ -111,16 +126,21 @@ public final class MessagePolicy {
                         Lane.CONTROL,
                         List.of(Party.COORDINATOR, Party.ROUTER),
                         List.of(Party.COORDINATOR, Party.ROUTER));
-            case MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
+            // A relayed message has the rule of its content.
+            case RELAY, MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
         };
     }
 
     public static Lane getLane(Envelope envelope) {
-        return getRule(envelope).lane();
+        return getRule(envelope.hasRelay() ? envelope.getRelay().getEnvelope() : envelope)
+                .lane();
     }
 
     /** Returns whether {@code receiver} may accept {@code envelope} from the authenticated {@code sender}. */
     public static boolean isAuthorized(Topology topology, ProcessSpec sender, ProcessSpec receiver, Envelope envelope) {
+        if (envelope.hasRelay()) {
+            return isRelayAuthorized(topology, sender, receiver, envelope.getRelay());
+        }
         int shard = envelope.getShard();
         Rule rule = getRule(envelope);
         return shard >= 0
@@ -132,6 +152,23 @@ public final class MessagePolicy {
                 && (envelope.getChunkRead().getContent() != ChunkRead.Content.BODIES
                         || Party.SHARD_NODE.includes(sender, shard))
                 && (!envelope.hasCoordinatorRequest() || mayRequest(sender, shard, envelope.getCoordinatorRequest()));
+    }
+
+    /** One end of each hop is a gateway, and the content must be allowed between the router and the node at the path's ends. */
+    private static boolean isRelayAuthorized(Topology topology, ProcessSpec sender, ProcessSpec receiver, Relay relay) {
+        ProcessSpec peer =
+                topology.findProcess(Preamble.getProcessName(relay.getPeer())).orElse(null);
+        boolean isFromGateway = sender.kind() == ProcessKind.GATEWAY;
+        if (peer == null || isFromGateway == (receiver.kind() == ProcessKind.GATEWAY)) {
+            return false;
+        }
+        ProcessSpec source = isFromGateway ? peer : sender;
+        ProcessSpec destination = isFromGateway ? receiver : peer;
+        Envelope content = relay.getEnvelope();
+        return RELAYED_TYPES.contains(content.getMessageCase())
+                && !content.getAdminRequest().hasFailover()
+                && (source.kind() == ProcessKind.ROUTER || destination.kind() == ProcessKind.ROUTER)
+                && isAuthorized(topology, source, destination, content);
     }
 
     private static boolean mayRequest(ProcessSpec sender, int shard, CoordinatorRequest request) {
