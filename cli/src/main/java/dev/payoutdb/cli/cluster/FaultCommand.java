@@ -3,6 +3,7 @@ package dev.payoutdb.cli.cluster;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.NetworkFaults.ReplicationLimit;
+import dev.payoutdb.testbed.proxy.NetworkFaults.SlowLink;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,7 +114,46 @@ final class FaultCommand {
         }
     }
 
-    @Command(name = "heal", description = "Ends every partition.")
+    @Command(name = "slow-link", description = "Adds delay or packet loss to what A sends.")
+    void slowLink(
+            @Parameters(index = "0", paramLabel = "A", description = "A site or a process name.") String source,
+            @Parameters(
+                            index = "1",
+                            arity = "0..1",
+                            paramLabel = "B",
+                            description = "Only what A sends to this site or process.")
+                    @Nullable
+                    String destination,
+            @Option(names = "--delay-ms", paramLabel = "MS", description = "Added to the latency.") long delayMs,
+            @Option(names = "--loss-percent", paramLabel = "N", description = "From 0 to 50. TCP retransmits.")
+                    int lossPercent) {
+        if (delayMs == 0 && lossPercent == 0) {
+            throw new ParameterException(command.commandLine(), "Give --delay-ms, --loss-percent or both.");
+        }
+        attachCluster().slowLink(new SlowLink(source, destination, delayMs, lossPercent));
+    }
+
+    @Command(name = "slow-disk", description = "Delays each fsync of the process.")
+    void slowDisk(
+            @Mixin Targets targets,
+            @Option(names = "--fsync-delay-ms", paramLabel = "MS", required = true, description = "0 ends the fault.")
+                    long delayMs) {
+        attachCluster().setFsyncDelay(delayMs, targets.toArray());
+    }
+
+    @Command(name = "slow-process", description = "Stops the process for a part of every 100 ms.")
+    void slowProcess(
+            @Mixin Targets targets,
+            @Option(
+                            names = "--cpu-percent",
+                            paramLabel = "N",
+                            required = true,
+                            description = "The share of the time in which it runs. 100 ends the fault.")
+                    int cpuPercent) {
+        attachCluster().limitCpu(cpuPercent, targets.toArray());
+    }
+
+    @Command(name = "heal", description = "Ends every partition and slow link.")
     void heal() {
         attachCluster().heal();
     }

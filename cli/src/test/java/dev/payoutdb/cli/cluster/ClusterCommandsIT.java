@@ -49,7 +49,8 @@ class ClusterCommandsIT {
                     .isEqualTo(new NetworkFaults(
                             List.of(new NetworkFaults.Partition("west", "central")),
                             Map.of("node-0-4", NetworkFaults.ReplicationLimit.STALLED),
-                            Map.of("node-0-3", NetworkFaults.Death.SILENT)));
+                            Map.of("node-0-3", NetworkFaults.Death.SILENT),
+                            List.of()));
             assertThat(file.getProcess("node-0-3").pid()).isNull();
             assertThat(file.getProcess("node-0-3").dataDirectory()).doesNotExist();
 

@@ -66,6 +66,14 @@ public final class ClusterDirectory {
         return getConfigFile("provider-token");
     }
 
+    Path getThrottleFile(String name) {
+        return getConfigFile("throttle-" + name + ".json");
+    }
+
+    Path getAgentJarFile() {
+        return getConfigFile("fsync-delay-agent.jar");
+    }
+
     Path getProxyConfigFile() {
         return getConfigFile("proxy.json");
     }

@@ -76,7 +76,7 @@ final class ClusterLifecycle {
     void stop() {
         ClusterFile file = directory.readClusterFile();
         supervisor.sendSignal(Signal.CONT, file.getProcessNames(_ -> true));
-        network.updateFaults(faults -> new NetworkFaults(List.of(), Map.of(), faults.deadProcesses()));
+        network.updateFaults(faults -> new NetworkFaults(List.of(), Map.of(), faults.deadProcesses(), List.of()));
         for (List<String> kinds : STOP_ORDER) {
             supervisor.terminate(file.getProcessNames(process -> kinds.contains(process.kind())));
         }

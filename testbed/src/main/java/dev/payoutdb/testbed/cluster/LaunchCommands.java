@@ -117,7 +117,7 @@ final class LaunchCommands {
     }
 
     /** In a session of its own, a process gets neither the terminal's Ctrl-C nor its hangup. */
-    private static List<String> createSessionPrefix() {
+    static List<String> createSessionPrefix() {
         Path setsid = Path.of("/usr/bin/setsid");
         return new ArrayList<>(Files.isExecutable(setsid) ? List.of(setsid.toString()) : List.of());
     }

@@ -3,16 +3,17 @@ package dev.payoutdb.testbed.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.payoutdb.testbed.cluster.OsProcess.Signal;
-import dev.payoutdb.testbed.proxy.NetworkFaults;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Partition;
 import dev.payoutdb.testbed.proxy.NetworkFaults.ReplicationLimit;
+import dev.payoutdb.testbed.proxy.NetworkFaults.SlowLink;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * A whole deployment on this machine: real processes in three simulated sites, behind the fault proxy.
@@ -146,10 +147,50 @@ public final class LocalCluster implements AutoCloseable {
         addPartitions(List.of(new Partition(source, destination)));
     }
 
-    /** Ends every partition. Replication limits stay. */
+    /** Adds delay and loss to one direction of a link. */
+    public void slowLink(SlowLink link) {
+        checkUp();
+        checkProxied(link.source());
+        if (link.destination() != null) {
+            checkProxied(link.destination());
+        }
+        network.updateFaults(faults -> faults.withSlowLink(link));
+    }
+
+    /** Adds {@code delayMs} to each fsync until the process ends. 0 ends the fault. */
+    public void setFsyncDelay(long delayMs, String... targets) {
+        checkArgument(delayMs >= 0, "delayMs must be >= 0, was %s", delayMs);
+        forEachRunning(
+                targets, (_, process) -> FsyncDelayAgent.setDelay(process, delayMs, directory.getAgentJarFile()));
+    }
+
+    /** Lets each process run for {@code cpuPercent} of the time until it ends. 100 ends the fault. */
+    public void limitCpu(int cpuPercent, String... targets) {
+        checkArgument(cpuPercent >= 1 && cpuPercent <= 100, "cpuPercent must be from 1 to 100, was %s", cpuPercent);
+        CpuThrottle throttle = new CpuThrottle(directory);
+        forEachRunning(targets, (name, process) -> {
+            if (cpuPercent == 100) {
+                throttle.stop(name);
+            } else {
+                throttle.start(name, process, cpuPercent);
+            }
+        });
+    }
+
+    private void forEachRunning(String[] targets, BiConsumer<String, OsProcess> action) {
+        List<ClusterProcess> running = resolveTargets(targets).stream()
+                .map(getClusterFile()::getProcess)
+                .filter(ClusterProcess::isRunning)
+                .toList();
+        checkArgument(!running.isEmpty(), "Cannot change the speed of %s: not running", String.join(", ", targets));
+        running.forEach(
+                process -> action.accept(process.name(), process.findOsProcess().orElseThrow()));
+    }
+
+    /** Ends every partition and slow link. Replication limits stay. */
     public void heal() {
         checkUp();
-        network.updateFaults(NetworkFaults::removePartitions);
+        network.updateFaults(faults -> faults.removePartitions().removeSlowLinks());
     }
 
     public void stallReplication(ReplicationScope scope) {
@@ -200,20 +241,24 @@ public final class LocalCluster implements AutoCloseable {
 
     private void addPartitions(List<Partition> partitions) {
         checkUp();
-        ClusterFile file = getClusterFile();
         for (Partition partition : partitions) {
-            for (String name : resolveTargets(partition.source(), partition.destination())) {
-                checkArgument(
-                        file.getProcess(name).site() != null,
-                        "Cannot partition %s, whose traffic does not pass the proxy",
-                        name);
-            }
+            checkProxied(partition.source(), partition.destination());
             checkArgument(
                     !partition.source().equals(partition.destination()),
                     "Cannot partition %s from itself",
                     partition.source());
         }
         network.updateFaults(faults -> faults.addPartitions(partitions));
+    }
+
+    private void checkProxied(String... targets) {
+        ClusterFile file = getClusterFile();
+        for (String name : resolveTargets(targets)) {
+            checkArgument(
+                    file.getProcess(name).site() != null,
+                    "Cannot partition %s, whose traffic does not pass the proxy",
+                    name);
+        }
     }
 
     private List<String> resolveTargets(String... targets) {

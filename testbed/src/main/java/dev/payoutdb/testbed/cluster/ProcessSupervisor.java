@@ -70,6 +70,7 @@ final class ProcessSupervisor {
     void kill(List<String> names) {
         List<OsProcess> processes = findOsProcesses(names);
         OsProcess.sendSignal(Signal.KILL, processes);
+        names.forEach(new CpuThrottle(directory)::stop);
         if (!awaitExit(processes)) {
             throw new ClusterException("A process of %s still runs after SIGKILL".formatted(names));
         }
@@ -126,7 +127,7 @@ final class ProcessSupervisor {
                 file -> file.mapProcesses(process -> process.isRunning() ? process : process.withOsProcess(null)));
     }
 
-    private static boolean awaitExit(List<OsProcess> processes) {
+    static boolean awaitExit(List<OsProcess> processes) {
         return Polling.pollCondition(
                 STOP_TIMEOUT, EXIT_POLL_INTERVAL, () -> processes.stream().noneMatch(OsProcess::isRunning));
     }

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ final class Pipe {
     /** Under a bandwidth limit, one write carries at most this fraction of a second's bytes. */
     private static final int WRITES_PER_SECOND = 100;
 
-    /** Bytes that were read at {@code readNanos}, or the end of the stream if {@code bytes} is null. */
-    private record Segment(@Nullable ByteBuf bytes, long readNanos, int retainedBytes) {}
+    /** Bytes that were last transmitted at {@code sentNanos}, or the end of the stream if {@code bytes} is null. */
+    private record Segment(@Nullable ByteBuf bytes, long sentNanos, int retainedBytes) {}
 
     private final EventLoop loop;
     private final Deque<Segment> segments = new ArrayDeque<>();
@@ -76,7 +77,10 @@ final class Pipe {
             bytes.release();
             return;
         }
-        segments.add(new Segment(bytes, System.nanoTime(), bytes.capacity()));
+        segments.add(new Segment(
+                bytes,
+                System.nanoTime() + condition.drawLossDelayNanos(ThreadLocalRandom.current()),
+                bytes.capacity()));
         heldBytes += bytes.capacity();
         updateAutoRead();
     }
@@ -114,7 +118,7 @@ final class Pipe {
         while (!segments.isEmpty() && channel.isWritable()) {
             Segment segment = segments.getFirst();
             long waitNanos =
-                    Math.max(segment.readNanos() + condition.delayNanos() - nowNanos, nextWriteNanos - nowNanos);
+                    Math.max(segment.sentNanos() + condition.delayNanos() - nowNanos, nextWriteNanos - nowNanos);
             if (waitNanos > 0) {
                 scheduleTimer(nowNanos + waitNanos);
                 break;
