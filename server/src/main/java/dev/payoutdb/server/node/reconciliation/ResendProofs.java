@@ -49,6 +49,10 @@ final class ResendProofs {
                 || context.getState().getOpenBatches().containsKey(payout.getBatchPosition())) {
             return false;
         }
+        // Such a batch names no provider, and provider.url may have changed with the upgrade.
+        if (context.getState().getLedgers().isOfFormatVersion1(payout.getBatchPosition())) {
+            return false;
+        }
         long closedAtMs = batchClosedAtMs.computeIfAbsent(payout.getBatchPosition(), _ -> context.getMonotonicMs());
         return getLogCoveredUntilMs.applyAsLong(provider) > closedAtMs + boundMs;
     }

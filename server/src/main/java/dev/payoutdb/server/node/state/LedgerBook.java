@@ -65,6 +65,12 @@ public final class LedgerBook {
         return ledger != null && !ledger.getStart().hasHistory();
     }
 
+    /** Returns whether release 0.3.0 or an earlier one committed the record at {@code position}. */
+    public boolean isOfFormatVersion1(long position) {
+        return ledgers.values().stream()
+                .noneMatch(ledger -> ledger.getStart().hasHistory() && ledger.getEndPosition() < position);
+    }
+
     public boolean areAllSignedOff() {
         return openLedgers.isEmpty();
     }
