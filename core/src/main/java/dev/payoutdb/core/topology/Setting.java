@@ -71,6 +71,8 @@ public enum Setting {
     MAX_IN_FLIGHT_PAYOUTS(32_000, 1, 1_000_000),
     /** How long after a refusal of a written request its keys are looked up. It must exceed the delay of the provider's receipts. */
     REFUSAL_LOOKUP_DELAY_MS(1_000, 0, 3_600_000),
+    /** After the provider has processed a refused request, no refused payout is sent again until this is raised. */
+    REFUSAL_TRUST_VERSION(1, 1, Integer.MAX_VALUE),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
     /**

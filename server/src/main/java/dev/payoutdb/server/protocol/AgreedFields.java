@@ -35,7 +35,7 @@ public final class AgreedFields {
     private static final String WITNESS_GROUP_PREFIX = "witness_groups.";
 
     private static final List<Setting> SETTINGS =
-            List.of(Setting.PROVIDER_REQUEST_BOUND_MS, Setting.REMOTE_BODIES_ENABLED);
+            List.of(Setting.PROVIDER_REQUEST_BOUND_MS, Setting.REFUSAL_TRUST_VERSION, Setting.REMOTE_BODIES_ENABLED);
     private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
     private static final String GROUP_SEPARATOR = " | ";
 

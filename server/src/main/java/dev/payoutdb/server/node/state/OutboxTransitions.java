@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Applies the records that move a payout toward the bank: batches and their outcomes. */
 final class OutboxTransitions {
@@ -51,12 +52,17 @@ final class OutboxTransitions {
     void applyOutcome(BatchOutcome outcome, RecordStamp stamp) {
         outcome.getReceiptsList().forEach(receipt -> results.applyReceipt(receipt, stamp));
         outcome.getConflictsList().forEach(conflict -> results.applyConflict(conflict, stamp));
+        if (outcome.getFalseRefusalVersion() > state.tables.header.getFalseRefusalVersion()) {
+            state.tables.header.setFalseRefusalVersion(outcome.getFalseRefusalVersion());
+        }
         long batchPosition = outcome.getBatchPosition();
         switch (outcome.getDisposition()) {
             case RECEIPTS_ONLY -> {}
             case ABANDONED -> closeBatch(outcome, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
             case CLOSED -> closeBatch(outcome, stamp).forEach(key -> markUncertain(key, stamp));
-            case OVERDUE -> markOverdue(batchPosition, stamp);
+            case OVERDUE ->
+                updateBatch(batchPosition, batch -> batch.setOverdue(true)).forEach(key -> markUncertain(key, stamp));
+            case REFUSED -> updateBatch(batchPosition, batch -> batch.setRefusal(outcome.getRefusal()));
             case PROVEN_UNSENT ->
                 outcome.getUnsentKeysList().forEach(key -> {
                     releaseMember(key, batchPosition, stamp);
@@ -81,14 +87,16 @@ final class OutboxTransitions {
         return batch.getBatch().getIdempotencyKeysList();
     }
 
-    private void markOverdue(long batchPosition, RecordStamp stamp) {
+    /** Changes a batch if it is open, and returns its members. */
+    private List<String> updateBatch(long batchPosition, UnaryOperator<StoredBatch.Builder> change) {
         StoredBatch batch = state.openBatches.get(batchPosition);
-        if (batch != null) {
-            StoredBatch overdue = batch.toBuilder().setOverdue(true).build();
-            state.openBatches.put(batchPosition, overdue);
-            state.tables.batches.put(batchPosition, overdue);
-            batch.getBatch().getIdempotencyKeysList().forEach(key -> markUncertain(key, stamp));
+        if (batch == null) {
+            return List.of();
         }
+        StoredBatch changed = change.apply(batch.toBuilder()).build();
+        state.openBatches.put(batchPosition, changed);
+        state.tables.batches.put(batchPosition, changed);
+        return batch.getBatch().getIdempotencyKeysList();
     }
 
     private void markUncertain(String key, RecordStamp stamp) {
