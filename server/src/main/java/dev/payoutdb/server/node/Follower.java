@@ -109,7 +109,7 @@ final class Follower implements NodeRole {
         }
     }
 
-    /** A node with a damaged state stays silent, so that it is not the standby and its position permits no trimming. */
+    /** A node with a damaged state reports only while its repair waits for a body search. */
     private void sendReport() {
         if (context.stateMachine().isRepairing() && !snapshotLoader.awaitsBodySearch()) {
             return;
@@ -117,6 +117,7 @@ final class Follower implements NodeRole {
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
+                .setLacksState(context.stateMachine().isRepairing())
                 .setNodeSitesHash(AgreedFields.hashNodeSites(
                         AgreedFields.getNodeSites(context.environment().getTopology(), context.shard())))
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount())

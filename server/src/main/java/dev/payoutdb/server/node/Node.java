@@ -89,8 +89,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
         logServer = new LogServer(
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
-                (peer, fetch) -> role instanceof Primary primary && primary.mayReload(peer, fetch),
-                follower -> role instanceof Primary primary ? primary.getFollowerTrimPosition(follower) : 0,
+                (peer, fetch) -> role instanceof Primary primary && primary.isSearched(peer, fetch),
+                () -> role instanceof Primary primary ? primary.getNodeTrimPosition() : 0,
                 () -> role instanceof Primary primary && primary.holdsFetches(),
                 snapshotLoader::awaitsBodySearch);
         snapshotServer = new SnapshotServer(context, store);
@@ -101,7 +101,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     public void start() {
-        new NodeLogRepair(context, nodeScope, logServer, this::stepDownUnlessFollower).start(this::startAsFollower);
+        new NodeLogRepair(context, nodeScope, logServer, snapshotLoader.getDiscardGuard(), this::stepDownUnlessFollower)
+                .start(this::startAsFollower);
     }
 
     private void startAsFollower() {
@@ -158,7 +159,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
             // The next epoch start of this state has the cause RESTORE.
             detector.requestPromotion(PromotionPlan.createAutomatic(PromotionCause.RESTART), primary.getEpoch());
         }
-        if (role instanceof Primary primary) {
+        if (role instanceof Primary primary && primary.isSearched(context.getName())) {
+            snapshotLoader
+                    .getDiscardGuard()
+                    .recordSearch(primary.getEpoch(), context.getLog().getCommittedPosition());
             context.stateMachine()
                     .trimLog(Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition()));
         }

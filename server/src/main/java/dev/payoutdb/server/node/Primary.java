@@ -331,7 +331,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .map(WitnessLink::getName)
                 .forEach(sources::add);
         sources.add(context.getName());
-        context.getPeerNodes().stream().filter(followers::isReachable).forEach(sources::add);
+        context.getPeerNodes().stream().filter(followers::isReporting).forEach(sources::add);
         return List.copyOf(sources);
     }
 
@@ -379,18 +379,19 @@ final class Primary implements NodeRole, WitnessRetention {
         return Math.max(0, Math.max(followers.getReplicatedPosition(), lagLimitPosition) - retainedPositions);
     }
 
-    /** A follower keeps its log until it is searched for bodies, because a repair may replace the state that has them. */
-    long getFollowerTrimPosition(String follower) {
-        return active && bodyRecovery.isSearched(follower) ? getNodeTrimPosition() : 0;
+    /** Returns whether no ledger needs a body from the log or the state of {@code node}, as it last reported them. */
+    boolean isSearched(String node) {
+        return active && bodyRecovery.isSearched(node);
     }
 
-    /** Returns whether {@code follower}, as it was when it sent {@code fetch}, has been searched and may discard its data. */
-    boolean mayReload(String follower, Fetch fetch) {
+    /** As {@link #isSearched(String)}, for {@code follower} as it was when it sent {@code fetch}. */
+    boolean isSearched(String follower, Fetch fetch) {
         FollowerReport report = followers.getReport(follower);
-        return active
-                && fetch.getIncarnation() == report.getIncarnation()
-                && fetch.getCommitted().equals(report.getDurable())
-                && bodyRecovery.isSearched(follower);
+        // Before this epoch, the follower may have received bodies of a gap since its report.
+        boolean isReportCurrent =
+                (followers.isReporting(follower) && report.getDurable().getEpoch() == getEpoch())
+                        || fetch.getCommitted().equals(report.getDurable());
+        return fetch.getIncarnation() == report.getIncarnation() && isReportCurrent && isSearched(follower);
     }
 
     /** Returns the incarnation in the last message of a witness or a follower, or 0 if there was none. */

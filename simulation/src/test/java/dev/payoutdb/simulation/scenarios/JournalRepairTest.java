@@ -11,6 +11,7 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.SimulatedKeyValueStore;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.OperatorRoutine;
 import java.util.List;
@@ -193,6 +194,67 @@ class JournalRepairTest extends Scenario {
 
         firstPrimary.start();
 
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
+    }
+
+    @SeededTest
+    void keepsADamagedLogAfterAStateRepairUntilItIsSearched(long seed) {
+        start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        List<String> keys = writeUnsentGap(3);
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::crash);
+        stall.remove();
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.UNRESOLVED));
+        PacketFilter search =
+                network.dropPackets(packet -> isBodyRead(packet) && packet.involves(firstPrimary.getName()));
+        firstPrimary.start();
+        cluster.runFor(5_000);
+        // The snapshot has no bodies, so afterwards only the log has them.
+        firstPrimary.damageStore(SimulatedKeyValueStore::damageRandomRow);
+        firstPrimary.verifyStore();
+        runUntil("the state is repaired", () -> !firstPrimary.getStore().hasDamage());
+
+        flipBit(firstPrimary, keys.getLast());
+        firstPrimary.verifyJournal();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(firstPrimary.isJournalIntact()).isFalse();
+        search.remove();
+
+        awaitGapStatus(keys.getFirst(), GapStatus.RECOVERED);
+        runUntil("the log is trimmed through the damage", firstPrimary::isJournalIntact);
+    }
+
+    @SeededTest
+    void countsNoNodeWithoutAStateAsItsRegionsCopy(long seed) {
+        start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        writePayouts(3);
+        cluster.runFor(3_000);
+        List<String> keys = writeUnsentGap(3);
+        cluster.getNodes(0).stream()
+                .filter(node -> node.getSite() == Site.EAST && !node.equals(firstPrimary))
+                .forEach(Machine::crash);
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::loseStore);
+        stall.remove();
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.UNRESOLVED));
+        cluster.runFor(5_000);
+
+        PacketFilter search = network.dropPackets(packet ->
+                packet.involves(firstPrimary.getName()) && (isBodyRead(packet) || packet.hasKind(MessageCase.FETCH)));
+        List<Packet> reports = recordPackets(matchFrom(firstPrimary, MessageCase.FOLLOWER_REPORT));
+        List<Packet> appends = recordPackets(packet -> packet.hasKind(MessageCase.WITNESS_APPEND));
+        firstPrimary.start();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(reports)
+                .isNotEmpty()
+                .allMatch(packet -> packet.envelope().getFollowerReport().getLacksState());
+        assertThat(appends)
+                .isNotEmpty()
+                .allMatch(packet -> packet.envelope().getWitnessAppend().getTrimPosition() == 0);
+        assertThat(standby.getNode().getStatus().getPrimaryStatus().getStandby())
+                .isEqualTo(westReplica.getName());
+        search.remove();
         keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
     }
 

@@ -50,7 +50,7 @@ public final class FollowerTracker {
         scope.repeat(
                 ANNOUNCE_INTERVAL_MS,
                 () -> context.getPeerNodes().stream()
-                        .filter(node -> !isReachable(node))
+                        .filter(node -> !isReporting(node))
                         .forEach(this::sendAnnouncement));
         scope.repeat(SITE_POLL_INTERVAL_MS, this::pollLostSites);
     }
@@ -91,7 +91,12 @@ public final class FollowerTracker {
                 () -> {});
     }
 
+    /** Returns whether {@code follower} reports, and has a state with which it could be promoted. */
     public boolean isReachable(String follower) {
+        return isReporting(follower) && !getReport(follower).getLacksState();
+    }
+
+    public boolean isReporting(String follower) {
         Progress progress = followers.get(follower);
         return progress != null && context.getMonotonicMs() - progress.receivedAtMs() <= REACHABLE_TIMEOUT_MS;
     }
@@ -156,6 +161,10 @@ public final class FollowerTracker {
     private long getDurablePosition(String node) {
         if (node.equals(context.getName())) {
             return context.getLog().getCommittedPosition();
+        }
+        if (getReport(node).getLacksState()) {
+            // A log without its state is no copy of the shard.
+            return 0;
         }
         LogPoint durable = getReport(node).getDurable();
         // Until it has a record of the last forced epoch, a follower may have diverged and discard its log.

@@ -106,7 +106,8 @@ public final class LogFetcher {
             if (isLatest && reply.getResult() == FetchReply.Result.DIVERGED) {
                 snapshotLoader.archiveDivergedData();
             } else if (isLatest) {
-                snapshotLoader.loadAfterBodySearch(source);
+                recordSearch(reply);
+                snapshotLoader.load(source);
             }
             return;
         }
@@ -121,6 +122,7 @@ public final class LogFetcher {
         } else if (!isLatest) {
             return;
         }
+        recordSearch(reply);
         context.stateMachine().trimLog(reply.getTrimPosition());
         maxBytes = Math.min(Math.max(maxBytes, 1) * 4, MAX_PAGES * context.getPageBytes());
         boolean isBehind =
@@ -136,6 +138,13 @@ public final class LogFetcher {
                                         + context.getSetting(Setting.FETCH_INTERVAL_MS)
                                         - context.getMonotonicMs()),
                 this::fetch);
+    }
+
+    /** The search also covers the chunks of {@code reply}, which the primary has itself. */
+    private void recordSearch(FetchReply reply) {
+        snapshotLoader
+                .getDiscardGuard()
+                .recordSearch(reply.getSearchedEpoch(), context.getLog().getCommittedPosition());
     }
 
     /** Keeps an own copy that has its bodies, which may be the last ones, and removes only a tail of another epoch. */

@@ -24,8 +24,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /** Serves a node's committed log to followers, and its bodies to a reconciling primary. Every node runs one. */
 public final class LogServer implements StateListener {
@@ -36,8 +36,8 @@ public final class LogServer implements StateListener {
 
     private final ShardContext context;
     private final ChunkReadQueue chunkReads;
-    private final BiPredicate<String, Fetch> mayReload;
-    private final ToLongFunction<String> trimPosition;
+    private final BiPredicate<String, Fetch> isSearched;
+    private final LongSupplier trimPosition;
     private final BooleanSupplier holdsFetches;
     private final BooleanSupplier awaitsBodySearch;
 
@@ -47,20 +47,20 @@ public final class LogServer implements StateListener {
     /**
      * Creates the server.
      *
-     * @param mayReload whether the follower that sent a fetch may discard its data, because no ledger still needs it
+     * @param isSearched whether the follower that sent a fetch may discard its data, because no ledger still needs it
      * @param awaitsBodySearch whether a snapshot will replace the log once the primary has read its bodies
      */
     public LogServer(
             ShardContext context,
-            BiPredicate<String, Fetch> mayReload,
-            ToLongFunction<String> trimPosition,
+            BiPredicate<String, Fetch> isSearched,
+            LongSupplier trimPosition,
             BooleanSupplier holdsFetches,
             BooleanSupplier awaitsBodySearch) {
         this.awaitsBodySearch = awaitsBodySearch;
         this.holdsFetches = holdsFetches;
         this.context = context;
         chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
-        this.mayReload = mayReload;
+        this.isSearched = isSearched;
         this.trimPosition = trimPosition;
     }
 
@@ -92,23 +92,29 @@ public final class LogServer implements StateListener {
                 .isDiscarded(previous, context.getState().getApplied());
         FetchReply.Builder reply =
                 FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
+        boolean mayDiscard = isSearched.test(follower, fetch);
+        if (mayDiscard) {
+            reply.setSearchedEpoch(context.getState().getApplied().getEpoch());
+        }
+        // A repair may replace the state that has the bodies of a trimmed log.
+        reply.setTrimPosition(mayDiscard ? trimPosition.getAsLong() : 0);
         boolean isTrimmed = previous.getPosition() < log.getBase().getPosition()
                 && previous.getEpoch() <= log.getBase().getEpoch();
         if (isDiverged || isTrimmed) {
-            if (!mayReload.test(follower, fetch)) {
+            if (!mayDiscard) {
                 return isExpired;
             }
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
         } else if (previous.getPosition() < committedPosition
                 && previous.getPosition() >= log.getBase().getPosition()
                 && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
-            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.applyAsLong(follower));
+            reply.setResult(FetchReply.Result.CHUNKS);
             reply.addAllChunks(log.read(
                     previous.getPosition(),
                     committedPosition,
                     Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2)));
         } else if (isExpired) {
-            reply.setResult(FetchReply.Result.CHUNKS).setTrimPosition(trimPosition.applyAsLong(follower));
+            reply.setResult(FetchReply.Result.CHUNKS);
         } else {
             return false;
         }

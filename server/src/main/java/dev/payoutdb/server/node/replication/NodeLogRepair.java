@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.replication;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.LogRepair;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
@@ -26,8 +27,6 @@ public final class NodeLogRepair {
     private static final long CHECK_INTERVAL_MS = 250;
     private static final int MAX_ATTEMPTS = 2;
     private static final long WITNESS_TIMEOUT_MS = 20_000;
-    /** A repaired state may lack bodies that the log has. The primary gets this long to search the log for them. */
-    private static final long TRIM_DELAY_MS = 5_000;
 
     /** Stops a running node, which cannot lower its committed position. Its next start does that. */
     public static final class RestartRequiredException extends RuntimeException {
@@ -42,6 +41,7 @@ public final class NodeLogRepair {
     private final ShardContext context;
     private final Scope scope;
     private final LogServer logServer;
+    private final LogDiscardGuard discardGuard;
     private final ShardLog log;
     private final Runnable stepDown;
     private final long createdAtMs;
@@ -52,12 +52,13 @@ public final class NodeLogRepair {
     /** The end of an applied range that no peer could supply. */
     private long trimPosition;
 
-    private long lastStateRepairAtMs = ShardContext.NEVER_MS;
     private boolean running;
     private int failedAttemptCount;
 
     /** {@code stepDown} makes the node a follower, the only role that does not depend on the uncommitted tail. */
-    public NodeLogRepair(ShardContext context, Scope scope, LogServer logServer, Runnable stepDown) {
+    public NodeLogRepair(
+            ShardContext context, Scope scope, LogServer logServer, LogDiscardGuard discardGuard, Runnable stepDown) {
+        this.discardGuard = discardGuard;
         this.stepDown = stepDown;
         this.context = context;
         this.scope = scope;
@@ -86,14 +87,10 @@ public final class NodeLogRepair {
 
     private void repairIfDamaged() {
         context.logStore().completeRepair();
-        if (context.stateMachine().isRepairing()) {
-            lastStateRepairAtMs = context.getMonotonicMs();
-        }
         if (log.findDamage(0)
                         .filter(range -> range.endPosition() == trimPosition)
                         .isPresent()
-                && !context.getState().isReloading()
-                && context.getMonotonicMs() - lastStateRepairAtMs >= TRIM_DELAY_MS) {
+                && mayTrimDamage()) {
             context.stateMachine().flushAndTrimLog(trimPosition);
             return;
         }
@@ -106,6 +103,16 @@ public final class NodeLogRepair {
         } else {
             failedAttemptCount = 0;
         }
+    }
+
+    private boolean mayTrimDamage() {
+        ShardState state = context.getState();
+        return !state.isReloading()
+                && !context.stateMachine().isRepairing()
+                && discardGuard.mayDiscardThrough(
+                        trimPosition,
+                        state.getHeader(),
+                        state.getLedgers().getAll().stream().anyMatch(ledger -> ledger.countUnresolved() > 0));
     }
 
     private List<String> listSources() {

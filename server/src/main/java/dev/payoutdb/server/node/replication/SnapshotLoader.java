@@ -28,11 +28,11 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     private final Scope nodeScope;
     private final KeyValueStore store;
     private final StoreTaskQueue storeTasks;
+    private final LogDiscardGuard discardGuard = new LogDiscardGuard();
 
     private @Nullable SnapshotTransfer transfer;
     private boolean installing;
     private boolean awaitsBodySearch;
-    private boolean searchedForBodies;
 
     /** An earlier process may have left staged rows. */
     private boolean mayHaveStagedRows = true;
@@ -89,10 +89,8 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
         return awaitsBodySearch;
     }
 
-    /** As {@link #load}, at the request of a primary that has searched this node for bodies. */
-    void loadAfterBodySearch(String primary) {
-        searchedForBodies = true;
-        load(primary);
+    public LogDiscardGuard getDiscardGuard() {
+        return discardGuard;
     }
 
     /** Starts a transfer from {@code source}, unless one is running. */
@@ -143,7 +141,9 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     @Override
     public void onComplete(StateHeader header) {
         LogPoint applied = header.getApplied();
-        awaitsBodySearch = !isInLog(applied) && !searchedForBodies && ShardState.lacksStagedBodies(store);
+        awaitsBodySearch = !isInLog(applied)
+                && !discardGuard.mayDiscardThrough(
+                        context.getLog().getCommittedPosition(), header, ShardState.lacksStagedBodies(store));
         if (awaitsBodySearch) {
             onFailed("it has unresolved payouts, and the primary has not searched this node's log for their bodies");
             return;
@@ -177,7 +177,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     private void installStaged(boolean archive) {
         storeTasks.addTask(() -> store.installStaged(archive), () -> {
             installing = false;
-            searchedForBodies = false;
+
             mayHaveStagedRows = false;
             context.stateMachine().finishReload();
         });
