@@ -14,6 +14,11 @@ public final class EpochStarts {
         return start.getCause() == PromotionCause.FORCED_FAILOVER || start.getCause() == PromotionCause.RESTORE;
     }
 
+    /** Returns the end of the part of the gap that the primary of {@code start} had with its bodies. */
+    public static long getWholeThroughPosition(EpochStartOrBuilder start) {
+        return start.hasWholeThroughPosition() ? start.getWholeThroughPosition() : start.getReplayPosition();
+    }
+
     /** Returns whether {@code start} needs no seal quorum, and so voids the older logs of all witnesses. */
     public static boolean skipsSealQuorum(EpochStartOrBuilder start) {
         return start.getCause() == PromotionCause.FORCED_FAILOVER

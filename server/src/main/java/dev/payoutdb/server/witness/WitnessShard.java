@@ -46,6 +46,9 @@ final class WitnessShard {
     private long sealProgress;
     private long completedHeartbeat;
 
+    /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
+    private long committedPosition;
+
     WitnessShard(Environment environment, LogStore store, WitnessCapacity capacity, int shard, long incarnation) {
         this.environment = environment;
         this.store = store;
@@ -128,6 +131,7 @@ final class WitnessShard {
                         || getActiveLog().hasDamage())
                 .setLog(storage.getReadableSummary())
                 .setSilenceMs(environment.loop().monotonicMillis() - lastHeartbeatAtMs)
+                .setCommittedPosition(committedPosition)
                 .setHeartbeatSeen(heartbeatSeen)
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
                 .build();
@@ -215,6 +219,9 @@ final class WitnessShard {
         // After a forced failover, even the trimmed records may belong to a history that was abandoned.
         boolean predatesForcedEpoch =
                 append.getForcedEpoch() > storage.getMetadata().getForcedEpoch();
+        if (predatesForcedEpoch) {
+            committedPosition = 0;
+        }
         if (predatesForcedEpoch && storage.getMetadata().getAdmittedOnce()) {
             readmitted = false;
             storage.saveMetadata(storage.getMetadata().toBuilder().setAdmittedOnce(false));
@@ -248,6 +255,9 @@ final class WitnessShard {
                 reply.setBodiesAfterPosition(reply.getMatchedPosition());
             }
         }
+        // Records after the matched position may be an uncommitted tail of an older epoch.
+        committedPosition =
+                Math.max(committedPosition, Math.min(append.getCommittedPosition(), reply.getMatchedPosition()));
         return Result.ACCEPTED;
     }
 

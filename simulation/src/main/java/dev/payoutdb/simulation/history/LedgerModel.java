@@ -41,7 +41,7 @@ public final class LedgerModel {
         return start.position() - 1;
     }
 
-    /** Returns the keys whose payout record or recovered body lies in the gap. */
+    /** Returns the keys whose payout record lies in the gap, or whose recovered body lies in its part without bodies. */
     public Set<String> getKeys() {
         return keys;
     }

@@ -170,9 +170,17 @@ public final class LogModel {
 
     private void openLedger(CommittedRecord record) {
         long replayPosition = record.content().getEpochStart().getReplayPosition();
-        Set<String> keys = new LinkedHashSet<>(
-                keysByBodyPosition.tailMap(replayPosition, false).values());
-        unresolvedKeys.addAll(keys);
+        long wholeThroughPosition =
+                Math.max(replayPosition, record.content().getEpochStart().getWholeThroughPosition());
+        Set<String> keys = new LinkedHashSet<>();
+        keysByBodyPosition.tailMap(replayPosition, false).forEach((position, key) -> {
+            if (position > wholeThroughPosition) {
+                unresolvedKeys.add(key);
+                keys.add(key);
+            } else if (requireNonNull(payouts.get(key)).getCreation().position() == position) {
+                keys.add(key);
+            }
+        });
         keys.forEach(key -> requireNonNull(payouts.get(key)).changePositions.add(record.position()));
         LedgerModel opened = new LedgerModel(record, keys);
         ledgers.values()

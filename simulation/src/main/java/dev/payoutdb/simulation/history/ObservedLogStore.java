@@ -237,6 +237,11 @@ final class ObservedLogStore implements LogStore {
         }
 
         @Override
+        public long findEndOfWholeChunks(long afterPosition, long endPosition) {
+            return log.findEndOfWholeChunks(afterPosition, endPosition);
+        }
+
+        @Override
         public List<LogChunk> read(long afterPosition, long endPosition, int maxBytes) {
             return log.read(afterPosition, endPosition, maxBytes);
         }

@@ -104,6 +104,18 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
     }
 
     @Override
+    public long findEndOfWholeChunks(long afterPosition, long endPosition) {
+        for (int i = index.countRunsThrough(afterPosition);
+                i < index.getRunCount() && index.getPositionBefore(i) < endPosition;
+                i++) {
+            if (index.getRun(i).bodiesMissing()) {
+                return Math.max(afterPosition, index.getPositionBefore(i));
+            }
+        }
+        return endPosition;
+    }
+
+    @Override
     public boolean mayHaveLostChanges() {
         return inexact;
     }

@@ -23,6 +23,9 @@ public interface ShardLog {
     /** Returns whether the chunk that holds any retained {@code position} has {@code bodies_missing}, or is damaged. */
     boolean areBodiesMissing(long position);
 
+    /** Returns the position before the first chunk of the retained range that lacks its bodies, or else {@code endPosition}. */
+    long findEndOfWholeChunks(long afterPosition, long endPosition);
+
     /** The positions {@code (afterPosition, endPosition]}, whose epochs are known and whose chunks are unreadable. */
     record DamagedRange(long afterPosition, long endPosition) {}
 

@@ -181,6 +181,7 @@ public final class WitnessQuorum {
         return WitnessAppend.newBuilder()
                 .setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
+                .setCommittedPosition(context.getLog().getCommittedPosition())
                 .setRound(round)
                 .setWitnessGroup(
                         context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
@@ -219,6 +220,9 @@ public final class WitnessQuorum {
         }
         long position = Math.min(evidencePosition, bodyPosition);
         if (position >= epochStartPosition && position > context.getLog().getCommittedPosition()) {
+            if (context.getLog().getCommittedPosition() < epochStartPosition) {
+                context.getReplayPoint().advanceToLogEnd();
+            }
             context.stateMachine().commitThrough(position);
         }
     }

@@ -6,6 +6,7 @@ import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.History;
+import dev.payoutdb.core.proto.NodeMetadata;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
@@ -62,7 +63,11 @@ public final class HistoryGuard implements Network, StateListener {
         this.shard = shard;
         this.log = log;
         this.state = state;
-        own = Protos.parse(History.parser(), log.getMetadata());
+        NodeMetadata metadata = Protos.parse(NodeMetadata.parser(), log.getMetadata());
+        own = History.newBuilder()
+                .setId(metadata.getHistoryId())
+                .setParentId(metadata.getHistoryParentId())
+                .build();
         checkState(
                 Histories.areCompatible(own, state.getHeader().getHistory()),
                 "The journal has history=%s, but the state has history=%s. Move the data directory away, and start this node empty.",
@@ -81,7 +86,11 @@ public final class HistoryGuard implements Network, StateListener {
         if (own.getId() == 0 && !Histories.isEmpty(applied) && !applied.equals(own)) {
             LOG.info("Adopting history={}", Histories.formatId(applied));
             own = applied;
-            log.setMetadata(own.toByteString());
+            log.setMetadata(Protos.parse(NodeMetadata.parser(), log.getMetadata()).toBuilder()
+                    .setHistoryId(own.getId())
+                    .setHistoryParentId(own.getParentId())
+                    .build()
+                    .toByteString());
         }
     }
 

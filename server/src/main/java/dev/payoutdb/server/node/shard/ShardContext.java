@@ -38,6 +38,10 @@ public record ShardContext(
         return logStore.getLog(shard);
     }
 
+    public ReplayPoint getReplayPoint() {
+        return new ReplayPoint(getLog());
+    }
+
     public ShardState getState() {
         return stateMachine.getState();
     }

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The gap ledger of one promotion. Only the records of the log change it. */
+/**
+ * The gap ledger of one promotion: the range {@code (replay_position, end_position]} of the log, with its totals. Only the
+ * records of the log change it.
+ */
 public final class Ledger {
     final StoredLedger.Builder row;
     final TotalSet totals;
@@ -31,6 +34,16 @@ public final class Ledger {
 
     public long getEndPosition() {
         return row.getEndPosition();
+    }
+
+    /** Returns the position of the epoch start. */
+    long getStartPosition() {
+        return getEndPosition() + 1;
+    }
+
+    /** Returns the end of the part of the gap that the new primary had with its bodies. */
+    public long getWholeThroughPosition() {
+        return EpochStarts.getWholeThroughPosition(getStart());
     }
 
     public long getBodySearchPosition() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ public final class LedgerBook {
     private final PositionTable<StoredLedger> table;
     private final NavigableMap<Long, Ledger> ledgers = new TreeMap<>();
     private final Set<Long> changedEpochs = new TreeSet<>();
+    final LedgerRanges ranges = new LedgerRanges();
+    final RecentTotals recentTotals;
 
     /** The ledgers that are not signed off. Hot paths look at these alone. */
     private final List<Ledger> openLedgers = new ArrayList<>();
@@ -37,9 +40,11 @@ public final class LedgerBook {
     /** A changed ledger. A reconciliation updates the same one for every entry. */
     private @Nullable Ledger lastUpdated;
 
-    LedgerBook(PositionTable<StoredLedger> table) {
+    LedgerBook(PositionTable<StoredLedger> table, long appliedPosition) {
         this.table = table;
+        recentTotals = new RecentTotals(appliedPosition);
         table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
+        ledgers.values().forEach(ranges::addLedger);
         ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
         ledgers.values().forEach(ledger -> withheldKeys.addAll(ledger.row.getWithheldKeysList()));
         indexWithheldAccounts();
@@ -230,6 +235,7 @@ public final class LedgerBook {
     void add(StoredLedger stored) {
         Ledger ledger = new Ledger(stored);
         ledgers.put(ledger.getEpoch(), ledger);
+        ranges.addLedger(ledger);
         openLedgers.add(ledger);
         changedEpochs.add(ledger.getEpoch());
     }
@@ -241,6 +247,29 @@ public final class LedgerBook {
             lastUpdated = requireNonNull(ledgers.get(epoch), "The log names a ledger that no epoch start opened");
         }
         return lastUpdated;
+    }
+
+    /** Moves {@code payout}, which has changed from {@code before} to {@code after}, in the totals of its ledgers. */
+    void movePayout(StoredPayoutOrBuilder payout, PayoutSummary before, PayoutSummary after) {
+        TotalSet recent = recentTotals.findTotals(payout.getCommitPosition());
+        if (recent != null) {
+            moveEntry(recent, payout, before, after);
+        }
+        for (Ledger ledger : ranges.findLedgers(payout)) {
+            moveEntry(getForUpdate(ledger.getEpoch()).totals, payout, before, after);
+        }
+        for (int index = 0; index < after.ledgerCount(); index++) {
+            TotalSet totals = getForUpdate(payout.getLedgers(index).getLedgerEpoch()).totals;
+            moveEntry(totals, payout, index < before.ledgerCount() ? before : PayoutSummary.ABSENT, after);
+        }
+    }
+
+    private static void moveEntry(
+            TotalSet totals, StoredPayoutOrBuilder payout, PayoutSummary before, PayoutSummary after) {
+        if (before.state() != PayoutState.PAYOUT_STATE_UNSPECIFIED) {
+            totals.add(payout.getEvidence(), before.state(), LedgerRanges.getEntryStatus(before.gapStatus()), -1);
+        }
+        totals.add(payout.getEvidence(), after.state(), LedgerRanges.getEntryStatus(after.gapStatus()), 1);
     }
 
     /** Signs off {@code ledger} and freezes its totals, unless something blocks that. */

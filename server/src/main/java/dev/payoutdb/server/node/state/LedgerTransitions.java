@@ -5,7 +5,6 @@ import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
-import dev.payoutdb.core.proto.LedgerMembership;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.RecoveredBody;
@@ -31,51 +30,107 @@ final class LedgerTransitions {
         this.outbox = outbox;
     }
 
-    /**
-     * Applies one slice of an epoch start, and returns whether it is complete. Every node drops the bodies of the gap,
-     * whether it had them or not, so that all nodes agree on each entry's status.
-     */
+    /** Applies one slice of an epoch start, and returns whether it is complete. A recent, whole gap takes one slice. */
     boolean applyEpochStart(EpochStart start, RecordStamp stamp) {
         StateHeader.Builder header = state.tables.header;
-        long endPosition = stamp.position() - 1;
         if (!header.hasLedgerOpeningPosition()) {
-            state.ledgers.add(StoredLedger.newBuilder()
-                    .setNewEpoch(stamp.epoch())
-                    .setOldEpoch(state.getApplied().getEpoch())
-                    .setStart(start)
-                    .setEndPosition(endPosition)
-                    .setBodySearchPosition(start.getReplayPosition())
-                    .setLastBodyPosition(endPosition)
-                    .build());
+            addLedger(start, stamp);
             header.setLedgerOpeningPosition(start.getReplayPosition());
-            if (EpochStarts.hasUnknownRange(start)) {
-                state.ledgers.supersedeAssumptions(stamp.epoch());
-            }
         }
         Ledger ledger = state.ledgers.getForUpdate(stamp.epoch());
-        List<IndexEntry> entries =
-                state.scanPositions(header.getLedgerOpeningPosition(), endPosition, OPENING_SLICE_ENTRIES);
-        entries.forEach(entry -> openEntry(ledger, entry, stamp));
-        if (!entries.isEmpty()) {
-            header.setLedgerOpeningPosition(entries.getLast().position());
+        long position = header.getLedgerOpeningPosition();
+        position = position < ledger.getWholeThroughPosition()
+                ? sumWholeRange(ledger, position)
+                : openUnresolvedEntries(ledger, position, stamp);
+        if (position < ledger.getEndPosition()) {
+            header.setLedgerOpeningPosition(position);
             return false;
         }
         header.clearLedgerOpeningPosition();
-        if (start.getReplayPosition() < header.getFirstBodilessPosition()) {
+        if (ledger.getWholeThroughPosition() < header.getFirstBodilessPosition()) {
             header.clearFirstBodilessPosition();
         }
         return true;
     }
 
+    private void addLedger(EpochStart start, RecordStamp stamp) {
+        long endPosition = stamp.position() - 1;
+        state.ledgers.add(StoredLedger.newBuilder()
+                .setNewEpoch(stamp.epoch())
+                .setOldEpoch(state.getApplied().getEpoch())
+                .setStart(start)
+                .setEndPosition(endPosition)
+                .setBodySearchPosition(start.getReplayPosition())
+                .setLastBodyPosition(endPosition)
+                .build());
+        if (EpochStarts.hasUnknownRange(start)) {
+            state.ledgers.supersedeAssumptions(stamp.epoch());
+        }
+    }
+
+    /**
+     * Adds the next payouts of the whole range to the totals, and returns the position reached. It reads rows only where
+     * {@link RecentTotals} has no bucket that fits: at the ends of the range, and before this node's start.
+     */
+    private long sumWholeRange(Ledger ledger, long afterPosition) {
+        long endPosition = ledger.getWholeThroughPosition();
+        long position = afterPosition;
+        int rowCount = 0;
+        while (position < endPosition && rowCount < OPENING_SLICE_ENTRIES) {
+            long bucketEnd = Math.min(RecentTotals.getBucketEnd(position + 1), ledger.getEndPosition());
+            TotalSet bucket = state.ledgers.recentTotals.findTotals(position + 1);
+            if (bucket != null && position == RecentTotals.getBucketEnd(position) && bucketEnd <= endPosition) {
+                ledger.totals.addAll(bucket);
+            } else {
+                rowCount += sumRows(ledger, position, Math.min(bucketEnd, endPosition));
+            }
+            position = Math.min(bucketEnd, endPosition);
+        }
+        return position;
+    }
+
+    /** Adds the payouts of {@code (afterPosition, endPosition]} to the totals, and returns the number of rows read. */
+    private int sumRows(Ledger ledger, long afterPosition, long endPosition) {
+        int rowCount = 0;
+        List<IndexEntry> entries = state.scanPositions(afterPosition, endPosition, RecentTotals.BUCKET_POSITIONS);
+        while (!entries.isEmpty()) {
+            for (IndexEntry entry : entries) {
+                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
+                if (payout.getCommitPosition() == entry.position()) {
+                    ledger.totals.add(
+                            payout.getEvidence(),
+                            payout.getState(),
+                            LedgerRanges.getEntryStatus(payout.getGapStatus()),
+                            1);
+                }
+            }
+            rowCount += entries.size();
+            entries = state.scanPositions(entries.getLast().position(), endPosition, RecentTotals.BUCKET_POSITIONS);
+        }
+        return rowCount;
+    }
+
+    /** Opens the next entries whose bodies the new primary lacks, and returns the position reached. */
+    private long openUnresolvedEntries(Ledger ledger, long afterPosition, RecordStamp stamp) {
+        List<IndexEntry> entries = state.scanPositions(afterPosition, ledger.getEndPosition(), OPENING_SLICE_ENTRIES);
+        entries.forEach(entry -> openEntry(ledger, entry, stamp));
+        return entries.isEmpty() ? ledger.getEndPosition() : entries.getLast().position();
+    }
+
+    /** Every node drops the body, whether it had it or not, so that all nodes agree on the entry's status. */
     private void openEntry(Ledger ledger, IndexEntry entry, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
-        if (PayoutRules.getEntryPosition(payout, ledger.getEpoch()) != 0) {
+        // The payout's own record may lie in the whole range, and its recovered body after it.
+        boolean isListed = PayoutRules.getEntryPosition(payout, ledger.getEpoch()) != 0
+                || state.ledgers.ranges.findLedgers(payout).contains(ledger);
+        if (isListed && payout.getGapStatus() == GapStatus.UNRESOLVED) {
             return;
         }
         updater.update(payout, stamp, row -> {
-            row.setGapStatus(GapStatus.UNRESOLVED)
-                    .clearGapSource()
-                    .addLedgers(createMembership(ledger.getEpoch(), entry.position()));
+            row.setGapStatus(GapStatus.UNRESOLVED).clearGapSource();
+            if (!isListed) {
+                row.addLedgers(LedgerRanges.createMembership(ledger.getEpoch(), entry.position()));
+            }
             if (!row.getBody().isEmpty()) {
                 row.setWithheldBody(row.getBody()).clearBody();
             }
@@ -88,15 +143,8 @@ final class LedgerTransitions {
         long ledgerEpoch = payout.getEvidence().getForcedLedgerEpoch();
         payout.setGapStatus(GapStatus.RECONSTRUCTED)
                 .setGapSource("provider")
-                .addLedgers(createMembership(ledgerEpoch, stamp.position()));
+                .addLedgers(LedgerRanges.createMembership(ledgerEpoch, stamp.position()));
         state.ledgers.getForUpdate(ledgerEpoch).row.setLastBodyPosition(stamp.position());
-    }
-
-    private static LedgerMembership createMembership(long ledgerEpoch, long entryPosition) {
-        return LedgerMembership.newBuilder()
-                .setLedgerEpoch(ledgerEpoch)
-                .setEntryPosition(entryPosition)
-                .build();
     }
 
     /** Restores a body. If {@code body} is empty, this record is in a later gap, whose epoch start reopens the entry. */
@@ -112,6 +160,9 @@ final class LedgerTransitions {
             }
         });
         state.tables.positions.append(stamp.position(), payout.getEvidence().getIdempotencyKey());
+        for (Ledger ledger : state.ledgers.ranges.findLedgers(payout)) {
+            state.ledgers.getForUpdate(ledger.getEpoch()).row.setLastBodyPosition(stamp.position());
+        }
         for (int index = 0; index < payout.getLedgersCount(); index++) {
             state.ledgers
                     .getForUpdate(payout.getLedgers(index).getLedgerEpoch())

@@ -69,7 +69,7 @@ final class PayoutUpdater {
                 .movePayout(evidence, before.state(), payout.getState(), stamp);
         state.tables.payouts.addDirtyBytes(Math.max(0, payout.getBody().size() - before.bodyBytes()));
         updateAggregates(before, payout, stamp);
-        // A payout of a gap is about to change again, even if it has its receipt.
+        // An unresolved entry is about to change again, even if it has its receipt.
         if (!payout.getReceiptId().isEmpty() && !payout.getBody().isEmpty() && payout.getLedgersCount() == 0) {
             finishedPayouts.add(evidence);
         }
@@ -133,14 +133,7 @@ final class PayoutUpdater {
     }
 
     private void updateTotals(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
-        for (int index = 0; index < after.ledgerCount(); index++) {
-            TotalSet totals =
-                    state.ledgers.getForUpdate(payout.getLedgers(index).getLedgerEpoch()).totals;
-            if (index < before.ledgerCount()) {
-                totals.add(payout.getEvidence(), before.state(), before.gapStatus(), -1);
-            }
-            totals.add(payout.getEvidence(), after.state(), after.gapStatus(), 1);
-        }
+        state.ledgers.movePayout(payout, before, after);
         before.addIfOwed(state.tables.owedTotals, payout.getEvidence(), -1);
         after.addIfOwed(state.tables.owedTotals, payout.getEvidence(), 1);
         state.tables.payRuns.movePayout(payout, before, after);

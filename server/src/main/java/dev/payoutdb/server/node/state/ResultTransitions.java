@@ -118,7 +118,7 @@ final class ResultTransitions {
 
     void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
-        if (payout.getVersion() == resolution.getExpectedVersion()
+        if (state.getVersion(payout) == resolution.getExpectedVersion()
                 && PayoutRules.findResolutionRefusal(payout, resolution.getState())
                         .isEmpty()) {
             updateResult(
@@ -134,7 +134,7 @@ final class ResultTransitions {
 
     void applySettlement(ConflictSettlement settlement, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(settlement.getIdempotencyKey());
-        if (payout.getVersion() == settlement.getExpectedVersion()) {
+        if (state.getVersion(payout) == settlement.getExpectedVersion()) {
             updateResult(payout, stamp, row -> {
                 row.setConflictOpen(false).setConflictSettledBy(operator);
                 if (settlement.getReceiptsReversed()) {

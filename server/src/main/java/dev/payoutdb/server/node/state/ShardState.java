@@ -107,7 +107,7 @@ public final class ShardState implements StateView {
 
     private void load() {
         tables = new StateTables(store, clusterId, shard);
-        ledgers = new LedgerBook(tables.ledgers);
+        ledgers = new LedgerBook(tables.ledgers, getApplied().getPosition());
         openBatches = tables.batches.scanAll();
     }
 
@@ -183,16 +183,25 @@ public final class ShardState implements StateView {
 
     @Override
     public @Nullable StoredPayout findPayout(String idempotencyKey) {
-        return reloading ? null : tables.payouts.find(idempotencyKey);
+        StoredPayout row = reloading ? null : tables.payouts.find(idempotencyKey);
+        return row == null ? null : ledgers.ranges.addMemberships(row);
     }
 
-    /** As {@link #findPayout}, without a copy. The next applied record may change the result. */
+    /** Returns the version that clients see of the payout of {@code row}. */
+    long getVersion(StoredPayoutOrBuilder row) {
+        return getPayout(row.getEvidence().getIdempotencyKey()).getVersion();
+    }
+
+    /**
+     * Returns the stored row, without a copy. The next applied record may change it. It must not be shown, because it lacks the
+     * memberships and the version that {@link #findPayout} computes from the ledgers' ranges.
+     */
     public @Nullable StoredPayoutOrBuilder findPayoutView(String idempotencyKey) {
         StoredPayout.Builder dirty = tables.payouts.findDirty(idempotencyKey);
         return dirty == null ? tables.payouts.findClean(idempotencyKey) : dirty;
     }
 
-    /** As {@link #getPayout}, without a copy. The next applied record may change the result. */
+    /** As {@link #findPayoutView}, for a payout that an index or a record names. */
     public StoredPayoutOrBuilder getPayoutView(String idempotencyKey) {
         return requireNonNull(findPayoutView(idempotencyKey), MISSING_PAYOUT);
     }
@@ -204,7 +213,8 @@ public final class ShardState implements StateView {
 
     @Override
     public @Nullable StoredAccount findAccount(String accountId) {
-        return reloading ? null : tables.accounts.find(accountId);
+        StoredAccount row = reloading ? null : tables.accounts.find(accountId);
+        return row == null ? null : ledgers.ranges.raiseVersion(row);
     }
 
     @Override

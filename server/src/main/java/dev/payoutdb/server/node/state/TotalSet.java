@@ -62,6 +62,15 @@ final class TotalSet {
         group.amountLow = amountLow;
     }
 
+    void addAll(TotalSet other) {
+        for (Group added = other.first; added != null; added = added.next) {
+            Group group = getGroup(added.currency, added.state, added.gapStatus);
+            group.count += added.count;
+            group.amountLow += added.amountLow;
+            group.amountHigh += added.amountHigh + (Long.compareUnsigned(group.amountLow, added.amountLow) < 0 ? 1 : 0);
+        }
+    }
+
     private Group getGroup(String currency, PayoutState state, GapStatus gapStatus) {
         Group empty = null;
         for (Group group = first; group != null; group = group.next) {
