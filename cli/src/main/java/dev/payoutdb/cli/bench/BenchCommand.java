@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.bench;
 
+import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.testbed.bench.Benchmark;
 import dev.payoutdb.testbed.bench.BenchmarkReport;
 import dev.payoutdb.testbed.bench.CatchUpBenchmark;
@@ -10,11 +11,13 @@ import dev.payoutdb.testbed.bench.LoadBenchmark;
 import dev.payoutdb.testbed.bench.OverheadBenchmark;
 import dev.payoutdb.testbed.bench.SavedRun;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
+import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,9 +80,7 @@ public final class BenchCommand {
         }
     }
 
-    @Command(
-            name = "failover",
-            description = "Time a primary's silent death, with its disk lost, until its shard pays again.")
+    @Command(name = "failover", description = "Time a primary's death, with its disk lost, until its shard pays again.")
     static final class FailoverCommand extends BenchmarkCommand {
         @Option(
                 names = "--gap",
@@ -94,9 +95,39 @@ public final class BenchCommand {
         @Option(names = "--no-burst", description = "Let the steady load fill the gap, instead of one payroll.")
         boolean noBurst;
 
+        @Option(
+                names = "--crash",
+                description = "Kill the process on a live host, which closes its connections. Default: a silent death.")
+        boolean crash;
+
+        @Option(
+                names = "--second-death",
+                paramLabel = "S",
+                description =
+                        "Destroy the next primary too, this many seconds after the first, with a gap of the same size.")
+        @Nullable
+        Integer secondDeathSeconds;
+
         @Override
         BenchmarkReport runBenchmark(Benchmark benchmark) throws IOException {
-            return new FailoverBenchmark(gapSize, region, !noBurst).run(benchmark);
+            return new FailoverBenchmark(
+                            gapSize,
+                            region,
+                            !noBurst,
+                            crash ? Death.RESET : Death.SILENT,
+                            Optional.ofNullable(secondDeathSeconds).map(Duration::ofSeconds))
+                    .run(benchmark);
+        }
+
+        @Override
+        public Integer call() throws IOException {
+            if (gapSize < 0) {
+                throw new CommandException("--gap must be at least 0, was " + gapSize);
+            }
+            if (secondDeathSeconds != null && (region || noBurst)) {
+                throw new CommandException("--second-death cannot be combined with --region or --no-burst");
+            }
+            return super.call();
         }
     }
 

@@ -109,6 +109,7 @@ public final class FailoverProbe {
 
     private Optional<List<FailoverTiming>> readTimings(Map<Integer, Ledger> ledgers) {
         Map<Integer, Long> firstNewReceipts = new HashMap<>();
+        Map<Integer, Long> firstAcknowledgements = new HashMap<>();
         Map<Integer, Long> lastGapReceipts = new HashMap<>();
         api.forEachReceipt(receipt -> {
             int index = history.findIndex(receipt.idempotencyKey());
@@ -120,6 +121,8 @@ public final class FailoverProbe {
             if (ledger.containsPosition(commit.position())) {
                 lastGapReceipts.merge(commit.shard(), computeOffsetMs(receipt.receivedAt()), Math::max);
             } else if (index >= firstNewIndex && commit.epoch() >= ledger.newEpoch()) {
+                firstAcknowledgements.merge(
+                        commit.shard(), (history.getAcknowledgedMicros(index) - deathMicros) / 1000, Math::min);
                 firstNewReceipts.merge(commit.shard(), computeOffsetMs(receipt.receivedAt()), Math::min);
             }
         });
@@ -131,14 +134,14 @@ public final class FailoverProbe {
                         ledger.id(),
                         ledger.counts(),
                         countEntries(ledger, "uncertain", true),
-                        computePhases(ledger),
+                        computePhases(ledger, requireNonNull(firstAcknowledgements.get(ledger.shard()))),
                         computeOffsetMs(requireNonNull(ledger.signedOffAt())),
                         requireNonNull(firstNewReceipts.get(ledger.shard())),
                         Math.max(0, lastGapReceipts.getOrDefault(ledger.shard(), 0L))))
                 .toList());
     }
 
-    private Map<String, Long> computePhases(Ledger ledger) {
+    private Map<String, Long> computePhases(Ledger ledger, long firstAcknowledgementMs) {
         Map<String, @Nullable String> times = new LinkedHashMap<>();
         TIMELINE_STEPS.forEach(
                 step -> times.put(step, ledger.timeline().path(step + "_at").textValue()));
@@ -151,6 +154,7 @@ public final class FailoverProbe {
                 phases.put(step, computeOffsetMs(time));
             }
         });
+        phases.put("first_acknowledgement", firstAcknowledgementMs);
         return phases;
     }
 

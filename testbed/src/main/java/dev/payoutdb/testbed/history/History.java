@@ -101,6 +101,11 @@ public final class History {
         return payouts.getAcknowledgedMicros(index) < timeMicros;
     }
 
+    /** Returns the time of the first acknowledgement of an acknowledged payout. */
+    public long getAcknowledgedMicros(int index) {
+        return payouts.getAcknowledgedMicros(index);
+    }
+
     /** Returns the commit that the first acknowledgement named. */
     public Optional<Commit> getCommit(int index) {
         return isAcknowledged(index) ? Optional.of(payouts.getCommit(index)) : Optional.empty();
