@@ -196,7 +196,8 @@ public final class SimulatedCluster {
         bank.clearFaults();
         for (Machine machine : machines.values()) {
             machine.getStorageFaults().clear();
-            machine.getLoop().setPaused(false);
+            machine.getLoop().pausePeriodically(0, 0);
+            machine.getLoop().setDiskDelayMs(0);
             machine.getLoop().setDiskStuck(false);
             machine.replaceIfForeign();
             machine.verifyStore();

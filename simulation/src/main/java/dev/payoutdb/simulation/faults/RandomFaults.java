@@ -88,6 +88,7 @@ public final class RandomFaults {
         sparesGateways = random.drawChance(0.3);
         faults.addAll(List.of(this::injectIntoPrimary, this::injectIntoAnyMachine, this::stallReplication));
         StoreFaults storeFaults = new StoreFaults(cluster, clock, random, budget);
+        PartialFaults partialFaults = new PartialFaults(cluster, clock, random);
         faults.addAll(drawSubset(List.of(
                 this::injectIntoPrimary,
                 this::injectIntoWitness,
@@ -99,6 +100,10 @@ public final class RandomFaults {
                 storeFaults::installForeignDisk,
                 storeFaults::damageStore,
                 storeFaults::damageStore,
+                partialFaults::slowDisk,
+                partialFaults::slowProcess,
+                partialFaults::slowLink,
+                partialFaults::cutPrimary,
                 this::partitionSites,
                 this::partitionAtRandom,
                 this::loseSite,

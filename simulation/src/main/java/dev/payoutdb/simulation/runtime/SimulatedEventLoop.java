@@ -21,6 +21,8 @@ public final class SimulatedEventLoop implements EventLoop {
     private final Deque<Runnable> pausedTasks = new ArrayDeque<>();
     private final Deque<Runnable> stuckWork = new ArrayDeque<>();
     private long wallClockOffsetMs;
+    private long diskDelayMs;
+    private Cancellable nextPauseChange = () -> {};
     private boolean paused;
     private boolean diskStuck;
     private boolean terminated;
@@ -72,6 +74,7 @@ public final class SimulatedEventLoop implements EventLoop {
         if (world.random().drawChance(0.01)) {
             durationNanos *= 10;
         }
+        durationNanos += diskDelayMs * Scheduler.NANOS_PER_MS;
         long effectNanos = world.random().nextBoolean() ? 0 : world.random().nextLong(durationNanos);
         long remainingNanos = durationNanos - effectNanos;
         scheduleWork(effectNanos, () -> {
@@ -97,6 +100,23 @@ public final class SimulatedEventLoop implements EventLoop {
         if (!paused) {
             world.scheduler().scheduleNanos(0, this::runNextPausedTask);
         }
+    }
+
+    /** Alternates pauses of {@code pauseMs} with runs of {@code runMs}. A {@code pauseMs} of 0 ends any pause. */
+    public void pausePeriodically(long pauseMs, long runMs) {
+        nextPauseChange.cancel();
+        setPaused(pauseMs > 0);
+        if (pauseMs > 0 && !terminated) {
+            nextPauseChange = world.scheduler().schedule(pauseMs, () -> {
+                setPaused(false);
+                nextPauseChange = world.scheduler().schedule(runMs, () -> pausePeriodically(pauseMs, runMs));
+            });
+        }
+    }
+
+    /** Adds {@code diskDelayMs} to all blocking work that begins from now on. */
+    public void setDiskDelayMs(long diskDelayMs) {
+        this.diskDelayMs = diskDelayMs;
     }
 
     /** While the disk is stuck, no blocking work takes effect. */

@@ -1,6 +1,8 @@
 package dev.payoutdb.simulation.runtime;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,10 +20,13 @@ public final class SimulatedNetwork {
     private static final long LOCAL_DELAY_NANOS = 100_000;
     private static final long JITTER_NANOS = 300_000;
 
+    private record SlowLink(Predicate<Packet> predicate, long delayMs, double lossProbability) {}
+
     private final World world;
     private final Map<String, Host> hosts = new HashMap<>();
     private final List<PacketFilter> filters = new ArrayList<>();
     private final List<Consumer<Packet>> sendObservers = new ArrayList<>();
+    private final List<SlowLink> slowLinks = new ArrayList<>();
     private NetworkNoise noise = NetworkNoise.NONE;
 
     public SimulatedNetwork(World world) {
@@ -56,7 +61,16 @@ public final class SimulatedNetwork {
         return addFilter(new PacketFilter(this, predicate, true));
     }
 
+    /** Delays the matching packets, which keep their order, and loses some, until the result is cancelled. */
+    @CanIgnoreReturnValue
+    public Cancellable slowPackets(Predicate<Packet> predicate, long delayMs, double lossProbability) {
+        SlowLink link = new SlowLink(predicate, delayMs, lossProbability);
+        slowLinks.add(link);
+        return () -> slowLinks.remove(link);
+    }
+
     public void removeAllFilters() {
+        slowLinks.clear();
         List<PacketFilter> removedFilters = List.copyOf(filters);
         filters.clear();
         removedFilters.forEach(PacketFilter::remove);
@@ -84,6 +98,14 @@ public final class SimulatedNetwork {
         long nowNanos = world.scheduler().getNowNanos();
         long linkNanos =
                 LOCAL_DELAY_NANOS + source.site.getDelayNanos(destination.site) + random.nextLong(JITTER_NANOS);
+        for (SlowLink link : slowLinks) {
+            if (link.predicate().test(packet)) {
+                if (random.drawChance(link.lossProbability())) {
+                    return;
+                }
+                linkNanos += link.delayMs() * Scheduler.NANOS_PER_MS;
+            }
+        }
         long delayNanos = source.lastArrivalNanos.merge(destination.name, nowNanos + linkNanos, Math::max) - nowNanos;
         if (random.drawChance(noise.duplicateProbability())) {
             scheduleDelivery(delayNanos + drawExtraDelayNanos(), destination, packet);
