@@ -19,6 +19,11 @@ public interface Network {
     /** Keeps connections to {@code peer} open from now on, so that a later message waits for no handshake. */
     void keepConnected(String peer);
 
+    /** Returns whether a request to {@code peer} would now leave without waiting for a connection. */
+    default boolean isConnected(String peer) {
+        return true;
+    }
+
     void setReceiver(Receiver receiver);
 
     /** Returns whether a peer has reached this process at the address that the peer has for its name. */

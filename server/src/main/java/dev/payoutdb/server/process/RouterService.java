@@ -3,10 +3,14 @@ package dev.payoutdb.server.process;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.router.BatchingControl;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.SharedConnections;
 import dev.payoutdb.server.router.api.ApiConfig;
 import dev.payoutdb.server.router.api.ApiServer;
 import dev.payoutdb.server.router.api.health.HealthMonitor;
@@ -24,13 +28,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Runs the HTTP API. Each Vert.x event loop has a {@link Router} and connections of its own, so a request stays on one
- * thread from its first byte to its last.
+ * Runs the HTTP API. Each Vert.x event loop has a {@link Router} of its own, so a request stays on one thread from its first
+ * byte to its last. The loops share their connections to the nodes.
  */
 final class RouterService implements Service {
     private static final int MAX_DEFAULT_LOOP_COUNT = 16;
@@ -46,10 +51,13 @@ final class RouterService implements Service {
         int loopCount = Objects.requireNonNullElse(
                 context.config().apiLoopCount(),
                 Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_LOOP_COUNT));
+        BatchingControl batching = new BatchingControl(loopCount);
+        long batchIntervalNanos = TimeUnit.MILLISECONDS.toNanos(
+                context.topologySource().getTopology().getSetting(Setting.ROUTER_BATCH_INTERVAL_MS));
         Vertx vertx = Vertx.builder()
+                .withTransport(CoalescingTransport.create(() -> batching.isBatching() ? batchIntervalNanos : 0))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loopCount)
-                        .setPreferNativeTransport(true)
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
                 .build();
         Address address = requireNonNull(context.config().apiAddress());
@@ -57,12 +65,22 @@ final class RouterService implements Service {
         List<ContextInternal> loopContexts = Stream.generate(((VertxInternal) vertx)::createEventLoopContext)
                 .limit(loopCount)
                 .toList();
+        for (ContextInternal loopContext : loopContexts) {
+            runtimes.add(new LoopRuntime(
+                    context, context.config().name() + "#" + runtimes.size(), loopContext.nettyEventLoop()));
+        }
+        SharedConnections connections = new SharedConnections(
+                runtimes.stream().map(LoopRuntime::getEnvironment).toList(), batching::isBatching);
         try {
             api = new ApiServer(vertx, createApiConfig(address, context.secrets()), context.metrics());
-            loopContexts.forEach(this::startLoop);
+            for (int index = 0; index < loopCount; index++) {
+                startLoop(loopContexts.get(index), runtimes.get(index), connections.getNetwork(index));
+            }
         } catch (IOException | CompletionException e) {
             throw new ConfigurationException("Cannot serve the API on %s: %s".formatted(address, e.getMessage()), e);
         }
+        LoopRuntime firstRuntime = runtimes.getFirst();
+        firstRuntime.run(() -> batching.start(firstRuntime.getEnvironment().loop(), api::getRequestCount));
     }
 
     private static ApiConfig createApiConfig(Address address, ProcessSecrets secrets) {
@@ -74,17 +92,15 @@ final class RouterService implements Service {
         return new ApiConfig(address.host(), address.port(), tls, new CredentialFile(secrets.getCredentialFile()));
     }
 
-    private void startLoop(ContextInternal loopContext) {
-        LoopRuntime runtime =
-                new LoopRuntime(context, context.config().name() + "#" + runtimes.size(), loopContext.nettyEventLoop());
-        Router router = runtime.call(() -> new Router(runtime.getEnvironment()));
+    private void startLoop(ContextInternal loopContext, LoopRuntime runtime, Network network) {
+        Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network)));
         runtime.start(router::start);
-        if (runtimes.isEmpty()) {
+        if (routers.isEmpty()) {
             RevocationSync revocations = new RevocationSync(runtime.getEnvironment(), api.getAuthenticator());
             runtime.setRecordReceiver(revocations);
             runtime.run(revocations::start);
         }
-        runtimes.add(runtime);
+
         routers.add(router);
         HealthMonitor health = healthMonitor.get();
         waitFor(Future.future(listening -> loopContext.runOnContext(_ -> Future.succeededFuture()

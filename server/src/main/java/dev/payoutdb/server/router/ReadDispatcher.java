@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadDispatcher {
     private static final int MAX_PENDING_COUNT = 50_000;
     private static final int MAX_BATCH_SIZE = 500;
-    /** Higher than for writes, because a delay of 1 ms doubles a read's latency. */
-    private static final int BUSY_QUERIES_PER_MS = 10;
-
     private static final long SWEEP_INTERVAL_MS = 5;
     /** Added to twice the round trip, after which an unacknowledged message is hedged. */
     private static final long HEDGE_SLACK_MS = 20;
@@ -63,7 +60,7 @@ final class ReadDispatcher {
 
     private final Environment environment;
     private final EventLoop loop;
-    private final SendTimer sendTimer;
+
     private final NodeDirectory directory;
     private final FutureTokenCheck futureTokens;
     private final ReplicaSelector selector;
@@ -85,10 +82,8 @@ final class ReadDispatcher {
         this.futureTokens = futureTokens;
         this.environment = environment;
         this.loop = environment.loop();
-        this.sendTimer = new SendTimer(
-                loop, environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS), BUSY_QUERIES_PER_MS, this::sendBatches);
         this.directory = directory;
-        this.selector = new ReplicaSelector(directory, environment.random());
+        this.selector = new ReplicaSelector(directory);
         this.cache = new ReadCache(directory);
         this.nextRequestId = environment.createRandomId();
         MeterRegistry metrics = environment.metrics();
@@ -155,10 +150,11 @@ final class ReadDispatcher {
         if (batch == null || batch.reads.size() >= MAX_BATCH_SIZE || batch.toPrimary != toPrimary) {
             batch = new Batch(node, toPrimary);
             openBatchesByNode.put(node.name, batch);
+            if (unsentBatches.isEmpty()) {
+                loop.schedule(0, this::sendBatches);
+            }
             unsentBatches.add(batch);
-            node.hasUnsentReads = true;
         }
-        sendTimer.scheduleSend();
         batch.reads.add(read);
         batch.openCount++;
         batch.firstDeadlineMs = Math.min(batch.firstDeadlineMs, read.deadlineMs);
@@ -180,7 +176,7 @@ final class ReadDispatcher {
             batch.sentAtMs = nowMs;
             sentBatches.put(requestId, batch);
             openBatchesByNode.remove(batch.node.name);
-            batch.node.hasUnsentReads = false;
+
             Envelope.Builder envelope =
                     Envelope.newBuilder().setShard(batch.node.shard).setRequestId(requestId);
             environment

@@ -66,6 +66,10 @@ final class Link {
         return lane;
     }
 
+    boolean isConnected() {
+        return currentConnection != null;
+    }
+
     void send(Envelope envelope) {
         int size = envelope.getSerializedSize();
         if (currentConnection != null) {

@@ -137,6 +137,11 @@ public final class NettyNetwork implements Network {
         }
     }
 
+    @Override
+    public boolean isConnected(String peer) {
+        return getLink(peer, Lane.CONTROL).isConnected();
+    }
+
     /** Writes what the sockets accept of the queued messages, and closes all sockets. It is called on the loop. */
     @SuppressWarnings("FutureReturnValueIgnored") // On the loop, a close completes before it returns.
     public void close() {

@@ -12,6 +12,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -62,6 +63,6 @@ public final class NettyTransport {
     }
 
     private static boolean usesEpoll(io.netty.channel.EventLoop loop) {
-        return Epoll.isAvailable() && loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
+        return Epoll.isAvailable() && loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(EpollIoHandle.class);
     }
 }

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class ApiServer {
     private final BufferBudget budget;
     private final ConnectionLimit connectionLimit;
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
+    private final LongAdder requestCount = new LongAdder();
     private final long reloadTimerId;
 
     /** Creates the server, and throws if its credential file cannot be read. */
@@ -84,7 +86,10 @@ public final class ApiServer {
                 connections);
         HttpServer listener = vertx.createHttpServer(createOptions())
                 .connectionHandler(connections::accept)
-                .requestHandler(dispatcher::handleRequest)
+                .requestHandler(request -> {
+                    requestCount.increment();
+                    dispatcher.handleRequest(request);
+                })
                 .invalidRequestHandler(dispatcher::handleInvalidRequest)
                 .exceptionHandler(
                         cause -> LOG.debug("A connection failed before its first request: {}", cause.getClass()));
@@ -101,6 +106,11 @@ public final class ApiServer {
                         router,
                         "The router refuses every request, because it cannot read its credentials: " + failure,
                         "Repair the file. No restart is needed."));
+    }
+
+    /** Returns the number of requests that all loops have received. */
+    public long getRequestCount() {
+        return requestCount.sum();
     }
 
     public Authenticator getAuthenticator() {
