@@ -98,6 +98,8 @@ public final class MessagePolicy {
                     FOLLOWER_REPORT,
                     PRIMARY_ANNOUNCEMENT,
                     SWITCHOVER_OFFER,
+                    SWITCHOVER_PROBE,
+                    SWITCHOVER_PROBE_REPLY,
                     SWITCHOVER_REQUEST,
                     LOG_SUMMARY_QUERY,
                     LOG_SUMMARY -> new Rule(Lane.CONTROL, shardNode, shardNode);

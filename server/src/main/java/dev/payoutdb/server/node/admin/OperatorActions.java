@@ -78,7 +78,7 @@ public final class OperatorActions {
                         ledger -> ledger.isForced()
                                 ? ""
                                 : "Only the ledger of a forced failover needs a fence confirmation.");
-            case ACCEPT_RECEIPTS_THROUGH_SEQUENCE, DECLARE_OTHER_SYSTEMS -> {
+            case ACCEPT_RECEIPTS_THROUGH_SEQUENCE, DECLARE_OTHER_SYSTEMS, SET_PRIMARY_PINNED -> {
                 appendAction(action);
                 yield AdminResult::newBuilder;
             }

@@ -315,6 +315,7 @@ public final class FailureDetector {
         EpochStart start = EpochStart.newBuilder()
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
+                .setTrigger(plan.trigger())
                 .setHistory(context.historyGuard().proposeHistory())
                 .setOldPrimary(
                         survey.getHighestPromise().getEpoch() > 0

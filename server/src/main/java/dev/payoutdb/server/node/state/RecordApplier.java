@@ -69,6 +69,11 @@ final class RecordApplier {
                 case EPOCH_START -> {
                     // An epoch start is alone in its chunk, so repeating the chunk repeats nothing else.
                     applyHistory(record.getEpochStart());
+                    if (record.getEpochStart().hasSetPinned()) {
+                        applyPin(
+                                record.getEpochStart().getSetPinned(),
+                                record.getEpochStart().getAttribution());
+                    }
                     if (!ledgers.applyEpochStart(record.getEpochStart(), stamp)) {
                         return false;
                     }
@@ -164,6 +169,7 @@ final class RecordApplier {
                     state.tables.header.setLastPause(Protos.createPoint(stamp.epoch(), stamp.position()));
                 }
             }
+            case SET_PRIMARY_PINNED -> applyPin(action.getSetPrimaryPinned(), operator);
             case SIGN_OFF_LEDGER_EPOCH ->
                 state.ledgers.signOff(
                         state.ledgers.getForUpdate(action.getSignOffLedgerEpoch()), stamp.timestampMs(), operator);
@@ -188,6 +194,14 @@ final class RecordApplier {
                         state.getConfiguration().applyConfirmation(action.getConfirmConfiguration()));
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
+        }
+    }
+
+    private void applyPin(boolean pinned, Attribution operator) {
+        if (pinned) {
+            state.tables.header.setPinnedBy(operator);
+        } else {
+            state.tables.header.clearPinnedBy();
         }
     }
 

@@ -135,6 +135,8 @@ public final class ListEndpoints {
                 JsonValues.writeStrings(
                         json, "key_prefixes", action.getDeclareOtherSystems().getKeyPrefixesList());
             }
+            case SET_PRIMARY_PINNED ->
+                json.writeStringField("action", action.getSetPrimaryPinned() ? "pin_primary" : "unpin_primary");
             case CONFIRM_CONFIGURATION -> {
                 json.writeStringField("action", "confirm_configuration");
                 json.writeStringField("field", action.getConfirmConfiguration().getField());
