@@ -37,6 +37,8 @@ import picocli.CommandLine.Parameters;
             BenchCommand.DrainCommand.class,
             BenchCommand.GatewayDeathCommand.class,
             BenchCommand.OverheadCommand.class,
+            StateCommands.StateCommand.class,
+            StateCommands.FillCommand.class,
             BenchCommand.CheckCommand.class
         })
 public final class BenchCommand {

@@ -1,0 +1,85 @@
+package dev.payoutdb.testbed.bench.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.testbed.cluster.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Gives the one shard of a stopped local cluster a history of paid payouts, which the provider has never seen. One node
+ * applies them. The others get hard links to its tables, so that the copies take the disk space of one.
+ */
+public record ShardFiller(long payoutCount, int accountCount, boolean hasRandomKeys, Consumer<String> progress) {
+    private static final int BLOCKS_PER_STEP = 50;
+    private static final int BLOCKS_PER_REPORT = 5_000;
+
+    public void fillCluster(ClusterDirectory cluster) throws IOException {
+        Topology topology = TopologyFile.read(cluster.getTopologyFile()).toTopology();
+        checkArgument(
+                topology.getShardCount() == 1, "The cluster must have 1 shard, and has %s", topology.getShardCount());
+        Path source = cluster.getDataDirectory(topology.getNodes(0).getFirst().name());
+        LogPoint end = fillNode(source, topology);
+        for (ProcessSpec process : Iterables.concat(topology.getNodes(0), topology.getProcesses(ProcessKind.WITNESS))) {
+            Path directory = cluster.getDataDirectory(process.name());
+            if (process.kind() == ProcessKind.NODE && !directory.equals(source)) {
+                copyState(OfflineStore.getStatePath(source), OfflineStore.getStatePath(directory));
+            }
+            try (OfflineStore store = new OfflineStore(directory, topology)) {
+                store.resetLog(end);
+            }
+        }
+    }
+
+    private LogPoint fillNode(Path directory, Topology topology) {
+        try (OfflineStore store = new OfflineStore(directory, topology)) {
+            store.openState();
+            long existingCount = store.readState(state -> state.getHeader().getPayoutCount());
+            checkArgument(existingCount == 0, "The cluster must have no payouts, and has %s", existingCount);
+            SyntheticLog log = new SyntheticLog(store.getLogEnd(), accountCount, hasRandomKeys);
+            long blockCount = Math.ceilDiv(payoutCount, SyntheticLog.BLOCK_PAYOUT_COUNT);
+            CompletableFuture<List<LogChunk>> next = startStep(log, 0, blockCount);
+            for (long block = 0; block < blockCount; block += BLOCKS_PER_STEP) {
+                if (block % BLOCKS_PER_REPORT == 0) {
+                    progress.accept("Applied %,d payouts".formatted(block * SyntheticLog.BLOCK_PAYOUT_COUNT));
+                }
+                List<LogChunk> chunks = next.join();
+                next = startStep(log, block + BLOCKS_PER_STEP, blockCount);
+                store.applyChunks(chunks);
+            }
+            store.writeState();
+            return store.getLogEnd();
+        }
+    }
+
+    private static CompletableFuture<List<LogChunk>> startStep(SyntheticLog log, long firstBlock, long blockCount) {
+        return CompletableFuture.supplyAsync(
+                () -> log.createBlocks(firstBlock, Math.min(blockCount, firstBlock + BLOCKS_PER_STEP)));
+    }
+
+    /** RocksDB never changes a table, but it appends to its other files. */
+    private static void copyState(Path source, Path target) throws IOException {
+        MoreFiles.deleteDirectoryContents(target.resolve("current"), RecursiveDeleteOption.ALLOW_INSECURE);
+        for (Path file : MoreFiles.listFiles(source.resolve("current"))) {
+            Path copy = target.resolve(source.relativize(file));
+            if (file.toString().endsWith(".sst")) {
+                Files.createLink(copy, file);
+            } else {
+                Files.copy(file, copy);
+            }
+        }
+    }
+}
