@@ -17,6 +17,7 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.protocol.AgreedFields;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
@@ -182,6 +183,7 @@ public final class Gateway {
             case RECEIPT_READ -> handleReceiptRead(peer, envelope);
             case RECORDER_PROBE_REPLY -> recorders.handleProbeReply(peer, envelope.getRecorderProbeReply());
             case GRANT_REPLY -> grants.handleGrantReply(peer, envelope);
+            case RELAY -> RelayNetwork.forwardMessage(environment.network(), peer, envelope.getRelay());
             case CONFIGURATION_QUERY -> handleConfigurationQuery(peer, envelope);
             case NODE_STATUS -> {
                 NodeStatus status = envelope.getNodeStatus();

@@ -28,7 +28,9 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateMachine;
 import dev.payoutdb.server.node.writes.WriteHandler;
+import dev.payoutdb.server.node.writes.WriteIntake;
 import dev.payoutdb.server.protocol.Messenger;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.log.LogStore;
@@ -57,6 +59,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final ReadService reads;
     private final FailureDetector detector;
     private final StatusPublisher statusPublisher;
+    private final WriteIntake writeIntake;
     private Scope roleScope;
     private NodeRole role = new NodeRole.Starting();
 
@@ -74,7 +77,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         StateMachine stateMachine = new StateMachine(processEnvironment, shard, logStore.getLog(shard), store);
         HistoryGuard historyGuard =
                 new HistoryGuard(processEnvironment, shard, logStore.getLog(shard), stateMachine.getState());
-        Environment environment = processEnvironment.withNetwork(historyGuard);
+        Environment environment = processEnvironment.withNetwork(new RelayNetwork(historyGuard));
 
         context = new ShardContext(
                 environment,
@@ -97,6 +100,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
         stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);
         detector = new FailureDetector(context, nodeScope, this);
+        writeIntake =
+                new WriteIntake(context, nodeScope, () -> getRole() == NodeStatus.Role.CANDIDATE, this::dispatchWrites);
         statusPublisher = new StatusPublisher(context, this::getStatus);
     }
 
@@ -225,10 +230,15 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void publishRole() {
         reads.onRoleChanged();
         statusPublisher.publish();
+        writeIntake.onRoleChanged();
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
         if (nodeScope.isClosed()) {
+            return;
+        }
+        if (envelope.hasClaimRequest() || envelope.hasWriteRequest()) {
+            writeIntake.receiveRequest(peer, envelope);
             return;
         }
         if (role instanceof Primary primary && primary.receive(peer, envelope)) {
@@ -257,18 +267,25 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case SWITCHOVER_OFFER -> receiveOffer(envelope.getSwitchoverOffer());
             case STATUS_QUERY, PULL ->
                 statusPublisher.sendStatus(peer, envelope, role instanceof Primary primary ? primary : null);
-            case CLAIM_REQUEST, WRITE_REQUEST -> WriteHandler.refuse(context, peer, envelope, WriteStatus.NOT_PRIMARY);
+
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
             case WITNESS_STATUS,
                     CHUNK_PAGE,
                     SNAPSHOT_PAGE,
                     LOG_SUMMARY,
+                    CLAIM_REPLY,
                     CLAIM_SCAN_REPLY,
                     RECEIPT_NOTICE_REPLY,
                     RECEIPT_PAGE,
                     CONFIGURATION_REPORT,
                     COORDINATOR_REPLY -> context.messenger().receiveReply(peer, envelope);
             default -> {}
+        }
+    }
+
+    private void dispatchWrites(String peer, Envelope request) {
+        if (!(role instanceof Primary primary && primary.receive(peer, request))) {
+            WriteHandler.refuse(context, peer, request, WriteStatus.NOT_PRIMARY);
         }
     }
 
@@ -359,6 +376,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 .setPrimary(knowsPrimary ? findPrimary().orElse("") : "")
                 .setApplied(context.getState().getApplied())
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
+        if (status.getRole() == NodeStatus.Role.CANDIDATE) {
+            status.setCandidateEpoch(ownEpoch);
+        }
         reads.getStalenessMs().ifPresent(status::setStalenessMs);
         if (role instanceof Primary primary && primary.isActive()) {
             status.setPrimaryStatus(primary.getStatus());

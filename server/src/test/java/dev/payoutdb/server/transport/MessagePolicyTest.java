@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Relay;
 import dev.payoutdb.core.proto.TakeEpoch;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -34,7 +35,7 @@ class MessagePolicyTest {
             snapshot_read  | node-1-0     | node-1-0 node-1-1 router
             claim_scan     | node-1-0     | node-0-0 node-0-1 node-1-0 node-1-1
             write_request  | node-1-0     | router
-            claim_request  | node-1-0     | router
+            claim_request  | node-1-0     | node-0-0 node-0-1 node-1-0 node-1-1 router
             read_request   | node-1-0     | router
             admin_request  | node-1-0     | router
             batch_report   | node-1-0     | gateway
@@ -68,6 +69,30 @@ class MessagePolicyTest {
         assertThat(listSenders(createEnvelope("status_query", -1), "node-1-0")).isEmpty();
         assertThat(listSenders(createEnvelope("fetch", 0), "node-1-0")).isEmpty();
         assertThat(listSenders(Envelope.getDefaultInstance(), "node-0-0")).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0} for {2}, with peer={1}")
+    @CsvSource(delimiter = '|', textBlock = """
+            write_request | node-1-0 | gateway      | router
+            write_request | router#3 | node-1-0     | gateway
+            write_reply   | router#3 | gateway      | node-1-0 node-1-1
+            write_reply   | node-1-0 | router       | gateway
+            write_request | node-0-0 | gateway      | ''
+            write_request | node-1-0 | witness-east | ''
+            write_request | unknown  | gateway      | ''
+            write_request | gateway  | node-1-0     | ''
+            claim_request | node-0-0 | node-1-0     | ''
+            read_request  | node-1-0 | gateway      | ''
+            snapshot_read | router#3 | node-1-0     | ''
+            seal          | node-1-0 | witness-east | ''
+            relay         | node-1-0 | gateway      | ''
+            """)
+    void relaysOnlyBetweenARouterAndANodeThroughAGateway(
+            String field, String peer, String receiver, String expectedSenders) {
+        Relay.Builder relay = Relay.newBuilder().setPeer(peer).setEnvelope(createEnvelope(field, 1));
+
+        assertThat(listSenders(Envelope.newBuilder().setRelay(relay).build(), receiver))
+                .isEqualTo(expectedSenders);
     }
 
     private static Envelope createEnvelope(String fieldName, int shard) {

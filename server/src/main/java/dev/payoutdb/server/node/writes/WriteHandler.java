@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.writes;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.ClaimFence;
 import dev.payoutdb.core.proto.ClaimReply;
+import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
@@ -28,11 +30,13 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,8 @@ public final class WriteHandler {
     private static final int MAX_REJECTIONS = 10_000;
 
     private static final int MAX_OPEN_REQUEST_BYTES = 16 << 20;
+    private static final WriteResult STALE_CLAIM =
+            createResult(Outcome.STALE_CLAIM).build();
 
     private record OpenRequest(String router, Envelope request) {}
 
@@ -95,9 +101,13 @@ public final class WriteHandler {
         }
         // An applied claim is final, so reporting it needs no proof that this node is still the primary.
         long requestNumber = openRequest(router, request);
+        long claimedPosition = lastPosition;
         commitLog.awaitApplied(
-                lastPosition,
-                () -> completeRequest(requestNumber, Protos.createReply(request).setClaimReply(reply)));
+                claimedPosition,
+                () -> completeRequest(
+                        requestNumber,
+                        claimedPosition,
+                        Protos.createReply(request).setClaimReply(reply)));
     }
 
     public void receiveWrites(String router, Envelope request) {
@@ -111,16 +121,19 @@ public final class WriteHandler {
             return;
         }
         long endPositionBefore = commitLog.getEndPosition();
+        Set<String> staleAccounts = new HashSet<>();
         List<Supplier<WriteResult>> results = request.getWriteRequest().getWritesList().stream()
-                .map(write -> beginWrite(request.getRequestId(), write))
+                .map(write -> beginWrite(request.getRequestId(), write, staleAccounts))
                 .toList();
         long requestNumber = openRequest(router, request);
+        long endPosition = commitLog.getEndPosition();
         Runnable answer = () -> {
             WriteReply.Builder reply = WriteReply.newBuilder().setStatus(WriteStatus.COMMITTED);
             results.forEach(result -> reply.addResults(result.get()));
-            completeRequest(requestNumber, Protos.createReply(request).setWriteReply(reply));
+            completeRequest(
+                    requestNumber, endPosition, Protos.createReply(request).setWriteReply(reply));
         };
-        long endPosition = commitLog.getEndPosition();
+
         if (endPosition > endPositionBefore) {
             commitLog.awaitApplied(endPosition, answer);
         } else {
@@ -129,10 +142,20 @@ public final class WriteHandler {
         }
     }
 
-    /** Appends what {@code write} needs, and returns its result, which can be computed once that is applied. */
-    private Supplier<WriteResult> beginWrite(long requestId, PayoutWrite write) {
+    /**
+     * Appends what {@code write} needs, and returns its result, which can be computed once that is applied.
+     *
+     * @param staleAccounts the accounts of the request's earlier writes that need a new claim, and must not be overtaken
+     */
+    private Supplier<WriteResult> beginWrite(long requestId, PayoutWrite write, Set<String> staleAccounts) {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
         String key = request.getIdempotencyKey();
+        long claimEpoch =
+                write.hasDelegatedClaim() ? claimOwnKey(request, write.getDelegatedClaim()) : write.getClaimEpoch();
+        if (claimEpoch == 0 ? write.hasDelegatedClaim() : staleAccounts.contains(request.getAccountId())) {
+            staleAccounts.add(request.getAccountId());
+            return () -> STALE_CLAIM;
+        }
         WriteId writeId = new WriteId(requestId, key, write.getToken(), request.getReplaces());
         WriteResult refusal = !rejections.isEmpty() && rejections.containsKey(writeId)
                 ? rejections.get(writeId)
@@ -153,8 +176,12 @@ public final class WriteHandler {
                     CLIENT_SOURCE);
             return () -> compareWithExisting(key, write.getBody());
         }
-        if (write.getClaimEpoch() == 0 || write.getClaimEpoch() < getMinimumClaimEpoch(key)) {
-            return () -> createResult(Outcome.STALE_CLAIM).build();
+        if (claimEpoch == 0) {
+            return () -> STALE_CLAIM;
+        }
+        if (claimEpoch < getMinimumClaimEpoch(key)) {
+            staleAccounts.add(request.getAccountId());
+            return () -> STALE_CLAIM;
         }
         Optional<String> replacementRefusal = appender.findReplacementRefusal(request);
         if (replacementRefusal.isPresent()) {
@@ -164,10 +191,31 @@ public final class WriteHandler {
                             .setMessage(replacementRefusal.get())
                             .build());
         }
-        appender.appendPayout(
+        long position = appender.appendPayout(
                 new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()), write.getBody(), 0);
-        return () ->
-                createResult(Outcome.CREATED).setPayout(state.getPayout(key)).build();
+        return () -> acknowledgePayout(key, position);
+    }
+
+    /** Invariant: an acknowledged payout is the record that its write appended. */
+    private WriteResult acknowledgePayout(String key, long position) {
+        StoredPayout payout = state.getPayout(key);
+        checkState(
+                payout.getCommitPosition() == position,
+                "The payout of position=%s was applied with commitPosition=%s",
+                position,
+                payout.getCommitPosition());
+        return createResult(Outcome.CREATED).setPayout(payout).build();
+    }
+
+    /** Makes a delegated claim if it is for this epoch of this shard. Returns the claim's epoch, or 0 if there is no claim. */
+    private long claimOwnKey(PayoutRequest request, ClaimTarget target) {
+        int claimShard = context.getTopology().getShardMap().getClaimShard(request.getIdempotencyKey());
+        if (claimShard != context.shard() || target.getEpoch() != commitLog.getEpoch()) {
+            return 0;
+        }
+        // The claim precedes the payout in one log, so they can share a commit.
+        PayoutAppender.Claim winner = appender.claimKey(DelegatedClaims.createClaim(request));
+        return winner.accountId().equals(request.getAccountId()) ? commitLog.getEpoch() : 0;
     }
 
     /** The client is told that the write is not committed, so a duplicate of its message must get the same result. */
@@ -235,7 +283,14 @@ public final class WriteHandler {
         return requestCount;
     }
 
-    private void completeRequest(long requestNumber, Envelope.Builder reply) {
+    /** Invariant: every record that a reply reports, up to {@code position}, is committed. */
+    private void completeRequest(long requestNumber, long position, Envelope.Builder reply) {
+        long committedPosition = context.getLog().getCommittedPosition();
+        checkState(
+                position <= committedPosition,
+                "A reply reports position=%s beyond committedPosition=%s",
+                position,
+                committedPosition);
         OpenRequest completed = requireNonNull(openRequests.remove(requestNumber));
         openRequestBytes -= completed.request().getSerializedSize();
         context.send(completed.router(), reply);
