@@ -53,6 +53,8 @@ public enum Setting {
     PULL_HOLD_MS(400, 0, 3_600_000),
     /** How long a router holds and resends a write before it gives up. The maximum is below the API's idle timeout. */
     WRITE_TIMEOUT_MS(10_000, 1, 50_000),
+    /** Whether a primary in another site than the router claims the keys of its payouts. See journal/write-relays.md. */
+    DELEGATED_CLAIMS_ENABLED(1, 0, 1),
     /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
     MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
     /** How long a router tries to answer a read before it refuses. */
