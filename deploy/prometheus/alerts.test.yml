@@ -38,3 +38,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: No router reports the health of the cluster.}
+
+  - name: A slow process is named at once
+    interval: 10s
+    input_series:
+      - {series: 'payoutdb_health_condition{instance="east", code="disk_slow", level="warning", subject="witness-a-east"}', values: 1x2}
+    alert_rule_test:
+      - eval_time: 0s
+        alertname: PayoutdbProcessDegraded
+        exp_alerts:
+          - exp_labels: {code: disk_slow, subject: witness-a-east, severity: ticket}
+            exp_annotations: {summary: "witness-a-east has disk_slow. 'payoutdb status' and the console say who sees it."}

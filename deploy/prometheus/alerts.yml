@@ -2,6 +2,7 @@
 groups:
   # The routers' health assessment, which `payoutdb status` and the console show too.
   - name: payoutdb-health
+    interval: 1s
     rules:
       - alert: PayoutdbProblem
         expr: count by (code) (max by (code, subject) (payoutdb_health_condition{level="critical", code!~"uncertain_payouts|outbox_paused|site_declared_lost"}))
@@ -24,11 +25,17 @@ groups:
         annotations:
           summary: "{{ $labels.code }} holds for {{ $value }} subjects. 'payoutdb status' and the console say what to do."
       - alert: PayoutdbWarning
-        expr: count by (code) (max by (code, subject) (payoutdb_health_condition{level="warning", code!="site_declared_lost"}))
+        expr: count by (code) (max by (code, subject) (payoutdb_health_condition{level="warning", code!~"site_declared_lost|primary_degraded|process_slow|disk_slow|link_slow|link_cut"}))
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.code }} holds for {{ $value }} subjects. 'payoutdb status' and the console say what to do."
+      # The routers report these only after several seconds, so the alert does not wait again.
+      - alert: PayoutdbProcessDegraded
+        expr: max by (code, subject) (payoutdb_health_condition{code=~"primary_degraded|process_slow|disk_slow|link_slow|link_cut"})
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} has {{ $labels.code }}. 'payoutdb status' and the console say who sees it."
       - alert: PayoutdbHealthUnknown
         expr: absent(payoutdb_health_status)
         for: 1m

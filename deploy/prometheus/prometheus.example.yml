@@ -14,5 +14,8 @@ scrape_configs:
           - coordinator-east.payoutdb.example:9100
           - witness-a-east.payoutdb.example:9100
           - gateway-east.payoutdb.example:9100
-          - router-east.payoutdb.example:9100
           - node-0-0.payoutdb.example:9100
+      # The routers have the health assessment, so their interval delays its alerts.
+      - targets:
+          - router-east.payoutdb.example:9100
+        labels: {__scrape_interval__: 1s, __scrape_timeout__: 1s}

@@ -31,6 +31,11 @@ public interface Network {
         return true;
     }
 
+    /** Returns whether two processes have one host in their addresses. Loopback addresses do not count. */
+    default boolean areOnSameHost(String firstProcess, String secondProcess) {
+        return false;
+    }
+
     /** Handles the messages that the sender's identity is authorized to send. */
     @FunctionalInterface
     interface Receiver {

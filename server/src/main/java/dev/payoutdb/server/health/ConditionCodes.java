@@ -4,6 +4,7 @@ package dev.payoutdb.server.health;
 public final class ConditionCodes {
     public static final String COORDINATOR_WITHOUT_QUORUM = "coordinator_without_quorum";
     public static final String HISTORY_INCOMPLETE = "history_incomplete";
+    public static final String LINK_CUT = "link_cut";
     public static final String SITE_DECLARED_LOST = "site_declared_lost";
 
     private ConditionCodes() {}

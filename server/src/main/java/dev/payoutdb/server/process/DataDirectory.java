@@ -166,6 +166,10 @@ final class DataDirectory implements AutoCloseable {
         return path.resolve("store");
     }
 
+    Path getLatencyProbePath() {
+        return path.resolve("latency-probe");
+    }
+
     Path getLogPath() {
         return getStorePath().resolve("log");
     }

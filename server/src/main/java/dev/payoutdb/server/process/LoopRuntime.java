@@ -11,27 +11,22 @@ import dev.payoutdb.server.health.HealthResponder;
 import dev.payoutdb.server.transport.NettyEventLoop;
 import dev.payoutdb.server.transport.NettyNetwork;
 import dev.payoutdb.server.transport.NettyTransport;
-import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** One event loop with its network: the production {@link Environment} of a state machine. */
 final class LoopRuntime {
-    private static final long DELAY_PROBE_INTERVAL_MS = 250;
 
     private final ProcessContext context;
     private final NettyEventLoop loop;
     private final NettyNetwork network;
     private final Environment environment;
-    private final Timer delayTimer;
 
     LoopRuntime(ProcessContext context, String peerName, io.netty.channel.EventLoop nettyLoop) {
         this.context = context;
@@ -41,6 +36,7 @@ final class LoopRuntime {
         Conditions conditions =
                 isFirstLoop ? context.conditions() : context.conditions().createForOtherLoop();
         conditions.addSource(network::reportDuplicates);
+        conditions.addSource(network::reportCutLinks);
         environment = new Environment(
                 context.config().name(),
                 loop,
@@ -49,7 +45,6 @@ final class LoopRuntime {
                 context.topologySource()::getTopology,
                 context.metrics(),
                 conditions);
-        delayTimer = context.metrics().timer("payoutdb.event.loop.delay");
     }
 
     /** Creates the only loop of a process, on a thread of its own. */
@@ -67,7 +62,7 @@ final class LoopRuntime {
     /** Runs {@code startTask} on the loop, and then accepts connections if the process has a listen address. */
     void start(Runnable startTask) {
         run(startTask);
-        loop.execute(this::scheduleDelayProbe);
+        loop.execute(new LoopDelayMonitor(environment)::scheduleProbe);
         Address address = context.config().listenAddress();
         if (address != null) {
             HealthResponder responder = new HealthResponder(
@@ -99,15 +94,6 @@ final class LoopRuntime {
 
     void setHealthReceiver(Network.Receiver receiver) {
         run(() -> network.setHealthReceiver(receiver));
-    }
-
-    /** Records how late a timer runs, which shows garbage collection pauses, long tasks and a lack of CPU. */
-    private void scheduleDelayProbe() {
-        long dueNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DELAY_PROBE_INTERVAL_MS);
-        loop.schedule(DELAY_PROBE_INTERVAL_MS, () -> {
-            delayTimer.record(Duration.ofNanos(loop.nanoTime() - dueNanos));
-            scheduleDelayProbe();
-        });
     }
 
     /** Runs {@code task} on the loop's thread, also after {@link #stop}. */

@@ -124,6 +124,7 @@ public final class ServerProcess {
             monitoring.setService(service);
             if (directory != null) {
                 new DirectoryWatchdog(directory.listPermanentPaths()).start(this::haltOnError);
+                new DiskLatencyMonitor(config.name(), directory.getLatencyProbePath(), conditions).start();
                 new StoreVerifier(context, directory, service.getStoreChecks()).start();
             }
         } catch (UnsupportedFormatException e) {

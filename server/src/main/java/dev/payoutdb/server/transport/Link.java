@@ -24,6 +24,7 @@ final class Link {
     private static final long MAX_BACKOFF_WITH_MESSAGES_MS = 200;
 
     private static final long MAX_QUEUE_TIME_MS = 2_000;
+    private static final long CUT_AFTER_MS = 3_000;
     private static final int MAX_QUEUED_MESSAGES = 1_000;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
 
@@ -42,6 +43,7 @@ final class Link {
     private boolean keptConnected;
     private long backoffMs;
     private long lastFailureAtMs;
+    private long disconnectedAtMs;
     private long queuedBytes;
 
     private record QueuedMessage(Envelope envelope, long queuedAtMs) {}
@@ -86,7 +88,17 @@ final class Link {
         }
     }
 
+    /** Returns whether a link that is kept connected has had no connection for long. */
+    boolean isCut() {
+        return keptConnected
+                && currentConnection == null
+                && network.getLoop().monotonicMillis() - disconnectedAtMs > CUT_AFTER_MS;
+    }
+
     void keepConnected() {
+        if (!keptConnected) {
+            disconnectedAtMs = network.getLoop().monotonicMillis();
+        }
         keptConnected = true;
         scheduleDial();
     }
@@ -185,6 +197,7 @@ final class Link {
         if (connection.equals(currentConnection)) {
             boolean useDialed = dialedConnection != null && dialedConnection.isEstablished();
             currentConnection = useDialed ? dialedConnection : acceptedConnection;
+            disconnectedAtMs = network.getLoop().monotonicMillis();
             if (currentConnection == null && lane == Lane.CONTROL && reason != CloseReason.LOCAL) {
                 LOG.info("Lost the connection to peer={}: reason={}", peer, reason);
             }

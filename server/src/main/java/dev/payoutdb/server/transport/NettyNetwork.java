@@ -1,6 +1,7 @@
 package dev.payoutdb.server.transport;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -8,6 +9,7 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.TopologySource;
+import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.transport.TransportMetrics.CloseReason;
 import dev.payoutdb.server.transport.TransportMetrics.DropReason;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -196,6 +198,27 @@ public final class NettyNetwork implements Network {
     @Override
     public boolean isReachableByName() {
         return reachableByName;
+    }
+
+    @Override
+    public boolean areOnSameHost(String firstProcess, String secondProcess) {
+        Optional<String> host = findHost(firstProcess);
+        return host.isPresent() && host.equals(findHost(secondProcess));
+    }
+
+    private Optional<String> findHost(String process) {
+        return topologySource
+                .findDialAddress(process)
+                .filter(address -> !address.isLoopback())
+                .map(Address::host);
+    }
+
+    /** Reports the peers that this process needs and cannot connect to. A router adds the text, if the peer runs. */
+    public void reportCutLinks(Conditions.Sink sink) {
+        linksByPeer.values().stream()
+                .flatMap(links -> links.values().stream())
+                .filter(link -> link.getLane() == Lane.CONTROL && link.isCut())
+                .forEach(link -> sink.add(ConditionCodes.LINK_CUT, Severity.WARNING, link.getProcessName(), "", ""));
     }
 
     /** Reports the peers that run twice. */

@@ -62,6 +62,7 @@ record Assessment(
         if (!isolated) {
             processRules.checkReachability();
         }
+        LinkRules.checkLinks(processes, sink);
         new RedundancyRules(processes, sink).checkShards(shards);
         PropertyRules.checkAgreement(processes, sink);
         MachineRules.checkClocks(processes, sink);

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  */
 public final class HealthMonitor implements Network.Receiver {
     private static final long PERIOD_MS = 2_000;
+    private static final long SAMPLING_PERIOD_MS = 500;
     private static final long MIN_INTERVAL_MS = 200;
 
     private final Environment environment;
@@ -41,7 +42,9 @@ public final class HealthMonitor implements Network.Receiver {
 
     /** Assesses the cluster now, and from then on. */
     public void assessPeriodically() {
-        requestAssessment(_ -> environment.loop().schedule(PERIOD_MS, this::assessPeriodically));
+        requestAssessment(_ -> environment
+                .loop()
+                .schedule(poller.needsSamples() ? SAMPLING_PERIOD_MS : PERIOD_MS, this::assessPeriodically));
     }
 
     /** Any thread may call it. {@code callback} runs on the monitor's event loop. */

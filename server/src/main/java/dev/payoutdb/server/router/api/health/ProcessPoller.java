@@ -3,6 +3,7 @@ package dev.payoutdb.server.router.api.health;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Release;
+import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.HealthQuery;
 import dev.payoutdb.core.proto.HealthReport;
@@ -10,6 +11,7 @@ import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.health.ConditionCodes;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.Arrays;
@@ -32,6 +34,9 @@ final class ProcessPoller {
     /** Another router is unreachable once its newest relayed report is older than this. */
     private static final long MAX_RELAYED_AGE_MS = 7_000;
 
+    /** The time that its peers get to connect to a process that has just started, or come back. */
+    private static final long RECONNECTION_MS = 3_000;
+
     private static final class Peer {
         @Nullable
         HealthReport report;
@@ -39,16 +44,20 @@ final class ProcessPoller {
         long reportedAtMs = Long.MIN_VALUE;
         boolean silent;
 
+        /** When it began to answer, after a silence or its start. */
+        long reachableSinceMs;
+
         long getPropertiesHash() {
             return report == null ? 0 : report.getPropertiesHash();
         }
     }
 
     /** One query to every process. {@code pending} has those whose reply is still awaited. */
-    private record Round(long requestId, Set<String> pending, Promise<List<ProcessView>> result) {}
+    private record Round(long requestId, long sentAtMs, Set<String> pending, Promise<List<ProcessView>> result) {}
 
     private final Environment environment;
     private final String apiUrl;
+    private final RoundTrips roundTrips;
     private final Map<String, Peer> peers = new HashMap<>();
     private final Map<Long, Map<String, String>> propertiesByHash = new HashMap<>();
     private @Nullable Round currentRound;
@@ -58,11 +67,22 @@ final class ProcessPoller {
         this.apiUrl = apiUrl;
         this.environment = environment;
         this.nextRequestId = environment.createRandomId();
+        roundTrips = new RoundTrips(environment.processName());
+        environment
+                .conditions()
+                .addSource(sink ->
+                        roundTrips.reportConditions(sink, environment.loop().monotonicMillis()));
+    }
+
+    /** Returns whether a process has just answered slowly, so that the next rounds should follow soon. */
+    boolean needsSamples() {
+        return roundTrips.needsSamples();
     }
 
     /** Asks every process now. The previous call must have completed. */
     Future<List<ProcessView>> pollProcesses() {
-        Round round = new Round(nextRequestId++, new HashSet<>(), Promise.promise());
+        Round round =
+                new Round(nextRequestId++, environment.loop().monotonicMillis(), new HashSet<>(), Promise.promise());
         currentRound = round;
         peers.keySet()
                 .removeIf(name -> environment.getTopology().findProcess(name).isEmpty());
@@ -78,7 +98,7 @@ final class ProcessPoller {
                 .setWallTimeMs(environment.loop().currentTimeMillis())
                 .setApiUrl(apiUrl)
                 .build();
-        long sentAtMs = environment.loop().monotonicMillis();
+        long sentAtMs = round.sentAtMs();
         storeReport(environment.processName(), ownReport, sentAtMs);
         listProcesses().filter(process -> process.kind() != ProcessKind.ROUTER).forEach(process -> {
             round.pending().add(process.name());
@@ -124,6 +144,7 @@ final class ProcessPoller {
         Round round = currentRound;
         if (round != null && round.requestId() == envelope.getRequestId()) {
             round.pending().remove(name);
+            roundTrips.recordAnswer(name, round.sentAtMs(), nowMs);
             // A process whose newest report is a relayed one cannot be reached, so the round does not wait for it.
             received.getRelayedList().stream()
                     .filter(relayed -> getPeer(relayed.getRouter()).reportedAtMs == nowMs - relayed.getAgeMs())
@@ -137,6 +158,9 @@ final class ProcessPoller {
         if (reportedAtMs >= peer.reportedAtMs) {
             if (report.getPropertiesCount() > 0) {
                 propertiesByHash.putIfAbsent(report.getPropertiesHash(), report.getPropertiesMap());
+            }
+            if (peer.silent || peer.report == null) {
+                peer.reachableSinceMs = reportedAtMs;
             }
             peer.report = report.toBuilder().clearProperties().clearRelayed().build();
             peer.reportedAtMs = reportedAtMs;
@@ -162,9 +186,18 @@ final class ProcessPoller {
         return current
                 ? new ProcessView(
                         process,
-                        Optional.ofNullable(peer.report),
+                        Optional.ofNullable(peer.report).map(this::removeReconnectingLinks),
                         propertiesByHash.getOrDefault(peer.getPropertiesHash(), Map.of()))
                 : new ProcessView(process, Optional.empty(), Map.of());
+    }
+
+    private HealthReport removeReconnectingLinks(HealthReport report) {
+        List<Condition> conditions = report.getConditionsList().stream()
+                .filter(condition -> !condition.getCode().equals(ConditionCodes.LINK_CUT)
+                        || environment.loop().monotonicMillis() - getPeer(condition.getSubject()).reachableSinceMs
+                                > RECONNECTION_MS)
+                .toList();
+        return report.toBuilder().clearConditions().addAllConditions(conditions).build();
     }
 
     private Peer getPeer(String name) {
