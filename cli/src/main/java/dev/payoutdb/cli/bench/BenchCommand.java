@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
             BenchCommand.CatchUpCommand.class,
             BenchCommand.DrainCommand.class,
             BenchCommand.GatewayDeathCommand.class,
+            PartialFailureCommand.class,
             BenchCommand.OverheadCommand.class,
             StateCommands.StateCommand.class,
             StateCommands.FillCommand.class,

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.Resources;
 import com.google.common.math.Quantiles;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
@@ -13,9 +12,6 @@ import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,16 +92,10 @@ public record GatewayDeathBenchmark(int deathCount, int backlogSize, boolean who
     }
 
     private static double countRequests(ClusterProcess gateway) {
-        try {
-            return Resources.readLines(
-                            URI.create(gateway.monitoringUrl() + "/metrics").toURL(), StandardCharsets.UTF_8)
-                    .stream()
-                    .filter(line -> line.startsWith("payoutdb_gateway_request_payouts_count"))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
-        } catch (IOException exception) {
-            throw new UncheckedIOException("Cannot read the metrics of " + gateway.name(), exception);
-        }
+        return gateway.readMetricLines().stream()
+                .filter(line -> line.startsWith("payoutdb_gateway_request_payouts_count"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     private static Set<String> listUnsentUncertainKeys(ApiClient api) {

@@ -28,6 +28,9 @@ public enum Fault {
     ISOLATE_SITE(2, Effect.FAILOVER),
     OLD_DISK_AND_KILL_PRIMARY(3, Effect.FAILOVER),
     LONG_OUTAGE(1, Effect.FAILOVER),
+    SLOW_PRIMARY(2, Effect.FAILOVER),
+    CUT_PRIMARY(2, Effect.FAILOVER),
+    SLOW_LINK(1, Effect.FAILOVER),
     OVERLAPPING_FAULTS(5, Effect.UNCERTAIN_PAYOUTS),
     DESTROY_SITE_AND_RESUBMIT(2, Effect.UNCERTAIN_PAYOUTS),
     LOSE_GATEWAY_AND_PRIMARY(2, Effect.UNCERTAIN_PAYOUTS),
@@ -42,6 +45,7 @@ public enum Fault {
     PARTITION_REGIONS(1, Effect.NONE),
     STALL_REPLICATION(1, Effect.NONE),
     LOSE_FOLLOWER(1, Effect.NONE),
+    SLOW_OTHER_PROCESS(1, Effect.NONE),
     KILL_ROUTER(1, Effect.NONE);
 
     /** The most that a fault may cause. */
@@ -162,6 +166,32 @@ public enum Fault {
                 injection.createGap(injection.pickShards());
                 injection.kill(injection.getProcesses(process -> process.site() != null));
             }
+            case SLOW_PRIMARY -> degradePrimary(injection, new PartialFault(pickSlowness(injection), "primary", ""));
+            case CUT_PRIMARY -> {
+                String peers = injection.pickOne(List.of("routers", "gateways", "gateways"));
+                degradePrimary(
+                        injection,
+                        injection.pickOne(List.of(
+                                new PartialFault(PartialFault.Kind.CUT, "primary", peers),
+                                new PartialFault(PartialFault.Kind.CUT_ONE_WAY, "primary", peers),
+                                new PartialFault(PartialFault.Kind.CUT_ONE_WAY, peers, "primary"))));
+            }
+            case SLOW_LINK ->
+                holdFault(
+                        injection,
+                        () -> injection.slowLink(
+                                injection.pickOne(Injection.getPrimaries(injection.pickShards())),
+                                injection.pickActiveProcess().getFirst()));
+            case SLOW_OTHER_PROCESS -> {
+                List<String> names = injection.pickBoolean()
+                        ? injection.pickFollower()
+                        : injection.pickProcess(injection.pickOne(
+                                List.of(ClusterProcess.WITNESS, ClusterProcess.ROUTER, ClusterProcess.COORDINATOR)));
+                injection.injectPartialFault(
+                        new PartialFault(pickSlowness(injection), names.getFirst(), ""),
+                        injection.pickShards().getFirst());
+                injection.sleepBetween(6000, 7000);
+            }
             case SHORT_PAUSE -> {
                 injection.pause(
                         injection.pickBoolean()
@@ -255,6 +285,24 @@ public enum Fault {
                     .run();
             injection.sleepBetween(0, 2000);
         }
+    }
+
+    /** It does not wait for a promotion, which the backoff after an earlier one may prevent. */
+    private static void degradePrimary(Injection injection, PartialFault fault) {
+        Shard shard = injection.pickShards().getFirst();
+        if (injection.pickBoolean()) {
+            injection.createGap(List.of(shard));
+        }
+        injection.injectPartialFault(fault, shard);
+        injection.sleepBetween(5000, 9000);
+    }
+
+    private static PartialFault.Kind pickSlowness(Injection injection) {
+        return injection.pickOne(List.of(
+                PartialFault.Kind.SLOW_DISK,
+                PartialFault.Kind.SLOW_PROCESS,
+                PartialFault.Kind.SLOW_NETWORK,
+                PartialFault.Kind.LOSSY_NETWORK));
     }
 
     private static void holdFault(Injection injection, Runnable action) {

@@ -13,6 +13,7 @@ import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.load.LoadGenerator;
 import dev.payoutdb.testbed.load.Payroll;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
+import dev.payoutdb.testbed.proxy.NetworkFaults.SlowLink;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +56,7 @@ final class Injection {
     private final Consumer<String> log;
     private final Set<String> stopped = new LinkedHashSet<>();
     private final Set<String> paused = new LinkedHashSet<>();
+    private final List<Runnable> partialFaultRepairs = new ArrayList<>();
     private final int firstPayoutIndex;
     private List<Shard> shards;
     private long deliveryFaultStartMicros;
@@ -253,6 +256,17 @@ final class Injection {
         cluster.partition(first, second);
     }
 
+    void injectPartialFault(PartialFault fault, Shard shard) {
+        log.accept(fault + " in shard " + shard.shard());
+        partialFaultRepairs.add(fault.inject(cluster, requireNonNull(shard.primary())));
+    }
+
+    void slowLink(String source, String destination) {
+        SlowLink link = new SlowLink(source, destination, random.nextInt(500), random.nextInt(30));
+        log.accept(link.toString());
+        cluster.slowLink(link);
+    }
+
     void injectProviderFaults() {
         Map<String, Number> settings =
                 new TreeMap<>(Map.of("hold_ms", HOLD_MS, "visibility_delay_ms", random.nextInt(3) * 1000));
@@ -296,6 +310,8 @@ final class Injection {
             cluster.resume(paused.toArray(String[]::new));
         }
         log.accept("repair");
+        partialFaultRepairs.forEach(Runnable::run);
+        partialFaultRepairs.clear();
         cluster.heal();
         cluster.resumeReplication(ReplicationScope.ALL);
         if (providerFaulty) {

@@ -1,7 +1,13 @@
 package dev.payoutdb.testbed.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +44,15 @@ public record ClusterProcess(
     @JsonIgnore
     public boolean isRunning() {
         return findOsProcess().filter(OsProcess::isRunning).isPresent();
+    }
+
+    /** Fetches the process's metrics, in Prometheus's text format. */
+    public List<String> readMetricLines() {
+        try {
+            return Resources.readLines(URI.create(monitoringUrl + "/metrics").toURL(), StandardCharsets.UTF_8);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot read the metrics of " + name, exception);
+        }
     }
 
     Optional<OsProcess> findOsProcess() {

@@ -239,7 +239,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void addPartitions(List<Partition> partitions) {
+    /** Adds all of {@code partitions} at one instant. */
+    public void addPartitions(List<Partition> partitions) {
         checkUp();
         for (Partition partition : partitions) {
             checkProxied(partition.source(), partition.destination());
@@ -261,7 +262,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private List<String> resolveTargets(String... targets) {
+    /** Returns the names of the processes of {@code targets}. */
+    public List<String> resolveTargets(String... targets) {
         ClusterFile file = getClusterFile();
         Set<String> names = new LinkedHashSet<>();
         for (String target : targets) {

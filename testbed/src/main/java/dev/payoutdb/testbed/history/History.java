@@ -111,6 +111,11 @@ public final class History {
         return isAcknowledged(index) ? Optional.of(payouts.getCommit(index)) : Optional.empty();
     }
 
+    /** Returns the time of the first attempt of a payout that was sent. */
+    public long getFirstSentMicros(int index) {
+        return payouts.getFirstSentMicros(index);
+    }
+
     public boolean isSent(int index) {
         return payouts.getFirstSentMicros(index) != PayoutTable.NEVER;
     }
