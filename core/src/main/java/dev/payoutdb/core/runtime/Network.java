@@ -1,6 +1,7 @@
 package dev.payoutdb.core.runtime;
 
 import dev.payoutdb.core.proto.Envelope;
+import java.util.function.Consumer;
 
 /**
  * Authenticated, unreliable messaging between named processes. All methods are called on the owner's event loop.
@@ -25,6 +26,12 @@ public interface Network {
     }
 
     void setReceiver(Receiver receiver);
+
+    /**
+     * Gives {@code listener} each peer whose process has evidently exited: its connection was closed, and a new one was
+     * refused, or closed before any reply. A firewall that rejects connections looks the same.
+     */
+    default void setExitListener(Consumer<String> listener) {}
 
     /** Returns whether a peer has reached this process at the address that the peer has for its name. */
     default boolean isReachableByName() {

@@ -7,10 +7,13 @@ import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.SealTarget;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.proto.TakeEpoch;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.protocol.RecordReplica;
 import io.micrometer.core.instrument.Gauge;
@@ -53,6 +56,10 @@ public final class Coordinator {
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
         records.start();
+        environment
+                .getTopology()
+                .getProcesses(ProcessKind.WITNESS)
+                .forEach(witness -> environment.network().keepConnected(witness.name()));
         environment.conditions().addSource(this::reportLostSites);
         pollSites();
         Gauge.builder("payoutdb.coordinator.lost.sites", () -> lostSites.size()).register(environment.metrics());
@@ -89,7 +96,13 @@ public final class Coordinator {
                                         .build()));
         int shard = envelope.getShard();
         switch (request.getOperationCase()) {
-            case TAKE_EPOCH -> takeEpoch(peer, shard, request.getTakeEpoch().getRecord(), replySender);
+            case TAKE_EPOCH ->
+                takeEpoch(
+                        peer,
+                        shard,
+                        request.getTakeEpoch().getRecord(),
+                        replySender.andThen(
+                                reply -> environment.loop().execute(() -> forwardSealIfGranted(envelope, reply))));
             case READ_CLUSTER -> readCluster(shard, request.getReadCluster(), replySender);
             case DECLARE_SITE -> declareSite(peer, request.getDeclareSite(), replySender);
             case OPERATION_NOT_SET -> LOG.debug("Ignoring message={} from peer={}", envelope.getMessageCase(), peer);
@@ -107,6 +120,26 @@ public final class Coordinator {
                 record,
                 stored -> replySender.accept(
                         CoordinatorReply.newBuilder().putShards(shard, stored).build()));
+    }
+
+    /** A witness that loses its disk relearns its promise from the coordinators, so no seal may precede the stored grant. */
+    private void forwardSealIfGranted(Envelope request, CoordinatorReply stored) {
+        TakeEpoch take = request.getCoordinatorRequest().getTakeEpoch();
+        if (!stored.getShardsOrThrow(request.getShard())
+                .getGrant()
+                .equals(take.getSeal().getGrant())) {
+            return;
+        }
+        for (SealTarget target : take.getSealTargetsList()) {
+            environment
+                    .network()
+                    .send(
+                            target.getWitness(),
+                            request.toBuilder()
+                                    .setRequestId(target.getRequestId())
+                                    .setSeal(take.getSeal())
+                                    .build());
+        }
     }
 
     private void readCluster(int shard, ReadCluster request, Consumer<CoordinatorReply> replySender) {

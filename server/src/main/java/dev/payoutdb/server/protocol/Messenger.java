@@ -7,6 +7,7 @@ import dev.payoutdb.core.runtime.Network;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Sends a process's messages, and matches replies to their requests. */
 public final class Messenger {
@@ -43,9 +44,14 @@ public final class Messenger {
 
     /** Sends {@code request}, and gives every reply from {@code peer} to {@code onReply} until cancelled. */
     public Cancellable subscribe(String peer, Envelope.Builder request, Consumer<Envelope> onReply) {
+        return subscribe(peer, requestId -> send(peer, request.setRequestId(requestId)), onReply);
+    }
+
+    /** Subscribes to the replies of {@code peer} to a request that {@code sender} sends, or has sent, with the given ID. */
+    public Cancellable subscribe(String peer, LongConsumer sender, Consumer<Envelope> onReply) {
         long requestId = nextRequestId++;
         subscriptions.put(requestId, new Subscription(peer, onReply));
-        send(peer, request.setRequestId(requestId));
+        sender.accept(requestId);
         return () -> subscriptions.remove(requestId);
     }
 

@@ -60,6 +60,7 @@ final class Connection {
     private boolean established;
     private boolean accepted;
     private boolean helloReceived;
+    private boolean bytesReceived;
     private boolean flushRequested;
     private long unsentBytes;
     private int ticksSinceRead;
@@ -135,6 +136,10 @@ final class Connection {
 
     boolean isEstablished() {
         return established;
+    }
+
+    boolean hasReceivedBytes() {
+        return bytesReceived;
     }
 
     void send(Envelope envelope, boolean allowCompression) {
@@ -249,6 +254,7 @@ final class Connection {
     private final class ActivityHandler extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
+            bytesReceived = true;
             if (established) {
                 ticksSinceRead = 0;
             }
@@ -332,7 +338,7 @@ final class Connection {
                 return;
             }
             Envelope envelope = network.getCodec().decode(input);
-            sourceLink.resetBackoff();
+            sourceLink.recordFrame();
             if (envelope != null) {
                 network.deliver(peer, sourceLink.getProcessName(), envelope);
             }

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,19 +39,19 @@ final class Dialer {
                 });
     }
 
-    /** Calls {@code onResult} on the loop with the connected channel, before its first read, or with null. */
-    void dial(Address address, Consumer<@Nullable Channel> onResult) {
+    /** Calls {@code onResult} on the loop with the connected channel, before its first read, or with null. {@code onRefused} runs first if the host answered that nothing listens on the port. */
+    void dial(Address address, Runnable onRefused, Consumer<@Nullable Channel> onResult) {
         if (InetAddresses.isInetAddress(address.host())) {
-            openConnection(address.resolve(), onResult);
+            openConnection(address.resolve(), onRefused, onResult);
         } else {
             lookupExecutor.execute(() -> {
                 InetSocketAddress resolved = address.resolve();
-                loop.execute(() -> openConnection(resolved, onResult));
+                loop.execute(() -> openConnection(resolved, onRefused, onResult));
             });
         }
     }
 
-    private void openConnection(InetSocketAddress address, Consumer<@Nullable Channel> onResult) {
+    private void openConnection(InetSocketAddress address, Runnable onRefused, Consumer<@Nullable Channel> onResult) {
         if (address.isUnresolved()) {
             onResult.accept(null);
             return;
@@ -58,8 +59,17 @@ final class Dialer {
         ChannelFuture connecting = bootstrap.connect(address);
         connecting.addListener(_ -> loop.runGuarded(() -> {
             Channel channel = connecting.channel();
+            if (isRefusal(connecting.cause())) {
+                onRefused.run();
+            }
             onResult.accept(connecting.isSuccess() && channel.isActive() ? channel : null);
         }));
+    }
+
+    /** Timeouts and local errors are ConnectExceptions too, and only the message has ECONNREFUSED, as text or as errno. */
+    private static boolean isRefusal(@Nullable Throwable error) {
+        String message = error instanceof ConnectException ? String.valueOf(error.getMessage()) : "";
+        return message.contains("Connection refused") || message.contains("error(-111)");
     }
 
     void close() {

@@ -7,6 +7,7 @@ import dev.payoutdb.server.transport.TransportMetrics.DropReason;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ final class Link {
     private final String processName;
     private final Lane lane;
     private final ArrayDeque<QueuedMessage> queue = new ArrayDeque<>();
+    private final StallRedialer redialer;
 
     private @Nullable Connection dialedConnection;
     private @Nullable Connection acceptedConnection;
@@ -41,6 +43,9 @@ final class Link {
     private long dialTimerDeadlineMs;
     private boolean connecting;
     private boolean keptConnected;
+    /** The peer has closed the last connection, and the next dial shows whether its process has exited. */
+    private boolean probingExit;
+
     private long backoffMs;
     private long lastFailureAtMs;
     private long disconnectedAtMs;
@@ -53,6 +58,7 @@ final class Link {
         this.peer = peer;
         this.processName = Preamble.getProcessName(peer);
         this.lane = lane;
+        this.redialer = new StallRedialer(network, this);
         this.lastFailureAtMs = network.getLoop().monotonicMillis();
     }
 
@@ -76,6 +82,9 @@ final class Link {
         int size = envelope.getSerializedSize();
         if (currentConnection != null) {
             currentConnection.send(envelope, lane != Lane.CONTROL && network.isInOtherSite(processName));
+            if (envelope.hasWitnessAppend()) {
+                redialer.recordHeartbeat(envelope);
+            }
         } else if (!network.canDial(peer)) {
             network.getMetrics().recordDrop(DropReason.UNREACHABLE);
         } else {
@@ -103,11 +112,11 @@ final class Link {
         scheduleDial();
     }
 
-    /** Dials although the peer has connected, to learn which process answers at its address. */
+    /** Dials at once, also if the peer has connected, to learn which process answers at its address, if any. */
     void dialBack() {
         if (dialedConnection == null && !connecting) {
             connecting = true;
-            network.dial(peer, this::handleDialResult);
+            network.dial(peer, () -> finishExitProbe(true), this::handleDialResult);
         }
     }
 
@@ -152,13 +161,14 @@ final class Link {
         dialTimer = null;
         if (needsDial()) {
             connecting = true;
-            network.dial(peer, this::handleDialResult);
+            network.dial(peer, () -> finishExitProbe(true), this::handleDialResult);
         }
     }
 
     private void handleDialResult(@Nullable Connection connection) {
         connecting = false;
         if (connection == null) {
+            finishExitProbe(false);
             recordFailure();
         } else {
             dialedConnection = connection;
@@ -166,9 +176,23 @@ final class Link {
         }
     }
 
+    private void finishExitProbe(boolean refused) {
+        if (probingExit && refused) {
+            network.findExitListener().orElseThrow().accept(peer);
+        }
+        probingExit = false;
+    }
+
     void handleEstablished(Connection connection, boolean accepted) {
         currentConnection = connection;
-        if (accepted) {
+        probingExit = false;
+        if (redialer.completeReplacement(connection)) {
+            LOG.info("Replaced the stalled connection to peer={}", peer);
+            Stream<Connection> stalled =
+                    Stream.concat(Stream.ofNullable(dialedConnection), Stream.ofNullable(acceptedConnection));
+            dialedConnection = connection;
+            stalled.forEach(replaced -> replaced.close(CloseReason.LOCAL));
+        } else if (accepted) {
             Connection replaced = acceptedConnection;
             acceptedConnection = connection;
             if (replaced != null) {
@@ -183,13 +207,15 @@ final class Link {
     }
 
     /** Called when the peer sends a frame, which shows that it accepted this process's certificate. */
-    void resetBackoff() {
+    void recordFrame() {
         backoffMs = 0;
+        redialer.recordReply();
     }
 
     void handleClosed(Connection connection, CloseReason reason) {
         if (connection.equals(dialedConnection)) {
             dialedConnection = null;
+            finishExitProbe(reason == CloseReason.DISCONNECTED && !connection.hasReceivedBytes());
         }
         if (connection.equals(acceptedConnection)) {
             acceptedConnection = null;
@@ -200,6 +226,12 @@ final class Link {
             disconnectedAtMs = network.getLoop().monotonicMillis();
             if (currentConnection == null && lane == Lane.CONTROL && reason != CloseReason.LOCAL) {
                 LOG.info("Lost the connection to peer={}: reason={}", peer, reason);
+                if (reason == CloseReason.DISCONNECTED
+                        && network.findExitListener().isPresent()
+                        && network.canDial(peer)) {
+                    probingExit = true;
+                    dialBack();
+                }
             }
         }
         recordFailure();

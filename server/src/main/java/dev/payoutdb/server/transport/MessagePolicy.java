@@ -83,7 +83,8 @@ public final class MessagePolicy {
             case STATUS_QUERY -> new Rule(Lane.CONTROL, statusReaders, List.of(Party.ANY_NODE));
             case NODE_STATUS -> new Rule(Lane.CONTROL, shardNode, statusReaders);
 
-            case WITNESS_APPEND, SEAL -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.WITNESS);
+            case SEAL -> new Rule(Lane.CONTROL, List.of(Party.SHARD_NODE, Party.COORDINATOR), List.of(Party.WITNESS));
+            case WITNESS_APPEND -> new Rule(Lane.CONTROL, Party.SHARD_NODE, Party.WITNESS);
             case WITNESS_APPEND_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.SHARD_NODE);
             case WITNESS_QUERY -> new Rule(Lane.CONTROL, witnessReaders, List.of(Party.WITNESS));
             case WITNESS_STATUS -> new Rule(Lane.CONTROL, List.of(Party.WITNESS), witnessReaders);

@@ -63,6 +63,7 @@ public final class NettyNetwork implements Network {
     private @Nullable Receiver receiver;
     private @Nullable Receiver healthReceiver;
     private @Nullable Receiver recordReceiver;
+    private @Nullable Consumer<String> exitListener;
     private volatile @Nullable Channel listener;
     private long unsentBytes;
     private int warningCount;
@@ -100,6 +101,15 @@ public final class NettyNetwork implements Network {
     @Override
     public void setReceiver(Receiver receiver) {
         this.receiver = receiver;
+    }
+
+    @Override
+    public void setExitListener(Consumer<String> listener) {
+        exitListener = listener;
+    }
+
+    Optional<Consumer<String>> findExitListener() {
+        return Optional.ofNullable(exitListener);
     }
 
     /** Gives record exchanges to {@code recordReceiver}, in place of the state machine. */
@@ -248,12 +258,12 @@ public final class NettyNetwork implements Network {
         return !closed && topologySource.findDialAddress(peer).isPresent();
     }
 
-    /** Passes a connection that awaits its handshake to {@code onResult}, or null if the dial fails. */
+    /** Passes a connection that awaits its handshake to {@code onResult}, or null if the dial fails. See {@link Dialer#dial}. */
     @SuppressWarnings("FutureReturnValueIgnored") // As for close.
-    void dial(String peer, Consumer<@Nullable Connection> onResult) {
+    void dial(String peer, Runnable onRefused, Consumer<@Nullable Connection> onResult) {
         DialTarget target =
                 new DialTarget(peer, topologySource.findDialAddress(peer).orElseThrow());
-        dialer.dial(target.address(), channel -> {
+        dialer.dial(target.address(), onRefused, channel -> {
             if (channel != null && closed) {
                 channel.close();
             }

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
@@ -77,6 +78,7 @@ public final class Witness {
 
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
+        environment.network().setExitListener(this::recordExit);
         Gauge.builder("payoutdb.witness.used.capacity.ratio", capacity::computeUsedShare)
                 .register(environment.metrics());
         Set<Integer> unusedShards = new TreeSet<>(
@@ -105,10 +107,28 @@ public final class Witness {
                     (shard, state) -> state.adopt(promises.getOrDefault(shard, EpochGrant.getDefaultInstance())));
         }
         store.sync(() -> {
-            shards.values().forEach(WitnessShard::beginServing);
+            shards.forEach((shard, state) -> state.getLiveness().start(() -> notifyNodes(shard, state)));
             serving = true;
             startMaintenance();
         });
+    }
+
+    private void recordExit(String process) {
+        shards.forEach((shard, state) -> {
+            if (serving && state.getPromise().getNode().equals(process)) {
+                state.getLiveness().recordExit();
+                notifyNodes(shard, state);
+            }
+        });
+    }
+
+    /** Sends the shard's status to the nodes that may succeed its primary, so that none waits for its own suspicion. */
+    private void notifyNodes(int shard, WitnessShard state) {
+        Envelope.Builder message = Envelope.newBuilder().setShard(shard).setWitnessStatus(state.getStatus());
+        environment.getTopology().getNodes(shard).stream()
+                .map(ProcessSpec::name)
+                .filter(node -> !node.equals(state.getPromise().getNode()))
+                .forEach(node -> messenger.send(node, message));
     }
 
     private void startMaintenance() {
@@ -190,6 +210,9 @@ public final class Witness {
             }
             return;
         }
+        if (envelope.getWitnessQuery().getDeposedEpoch() > 0) {
+            shard.getLiveness().recordSurvival(envelope.getWitnessQuery().getDeposedEpoch());
+        }
         switch (envelope.getMessageCase()) {
             case WITNESS_APPEND ->
                 shard.append(
@@ -197,11 +220,13 @@ public final class Witness {
                         envelope.getHistory(),
                         reply -> messenger.send(
                                 peer, Protos.createReply(envelope).setWitnessAppendReply(reply)));
+            // A coordinator may have sent the seal for the candidate.
             case SEAL ->
                 shard.seal(
                         envelope.getSeal(),
                         status -> messenger.send(
-                                peer, Protos.createReply(envelope).setWitnessStatus(status)));
+                                envelope.getSeal().getGrant().getNode(),
+                                Protos.createReply(envelope).setWitnessStatus(status)));
             case WITNESS_QUERY ->
                 messenger.send(peer, Protos.createReply(envelope).setWitnessStatus(shard.getStatus()));
             case CHUNK_READ -> chunkReads.add(peer, envelope, shard::readPage);

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.witness;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
@@ -33,18 +35,10 @@ final class WitnessShard {
     private final int shard;
     private final WitnessStorage storage;
     private final long incarnation;
+    private final PrimaryLiveness liveness;
 
     /** In memory only, so that every restart needs a new readmission. */
     private boolean readmitted;
-
-    private boolean heartbeatSeen;
-    private long lastHeartbeatAtMs;
-    private long lastAppendAtMs;
-    /** Whether {@link #recordAppend} has restarted the failure timeout since the last heartbeat. */
-    private boolean timeoutExtended;
-
-    private long sealProgress;
-    private long completedHeartbeat;
 
     /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
     private long committedPosition;
@@ -55,6 +49,7 @@ final class WitnessShard {
         this.capacity = capacity;
         this.shard = shard;
         this.incarnation = incarnation;
+        liveness = new PrimaryLiveness(environment);
         storage = new WitnessStorage(store, shard);
         if (!storage.getMetadata().hasHistory() && hasReceivedRecords()) {
             // Records without a promise show lost metadata, and not format version 1.
@@ -109,8 +104,8 @@ final class WitnessShard {
         }
     }
 
-    void beginServing() {
-        lastHeartbeatAtMs = environment.loop().monotonicMillis();
+    PrimaryLiveness getLiveness() {
+        return liveness;
     }
 
     ShardLog getActiveLog() {
@@ -123,24 +118,21 @@ final class WitnessShard {
     }
 
     WitnessStatus getStatus() {
-        return WitnessStatus.newBuilder()
+        return liveness.createStatus()
                 .setIncarnation(incarnation)
                 .setPromise(getPromise())
                 .setReadmitted(isReadmitted())
                 .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
                         || getActiveLog().hasDamage())
                 .setLog(storage.getReadableSummary())
-                .setSilenceMs(environment.loop().monotonicMillis() - lastHeartbeatAtMs)
                 .setCommittedPosition(committedPosition)
-                .setHeartbeatSeen(heartbeatSeen)
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
                 .build();
     }
 
     void seal(Seal seal, Consumer<WitnessStatus> reply) {
-        if (acceptGrant(seal.getGrant()) && seal.getProgress() > sealProgress) {
-            sealProgress = seal.getProgress();
-            recordHeartbeat();
+        if (acceptGrant(seal.getGrant())) {
+            liveness.recordSeal(seal.getProgress());
         }
         WitnessStatus status = getStatus();
         store.sync(() -> reply.accept(status));
@@ -150,35 +142,10 @@ final class WitnessShard {
     private boolean acceptGrant(EpochGrant grant) {
         if (grant.getEpoch() > getPromise().getEpoch()) {
             LOG.info("Sealed shard={} for epoch={} of node={}", shard, grant.getEpoch(), grant.getNode());
+            liveness.recordNewPromise(getPromise().getEpoch());
             storage.saveMetadata(storage.getMetadata().toBuilder().setPromise(grant));
-            sealProgress = 0;
-            completedHeartbeat = 0;
-            recordHeartbeat();
         }
         return grant.equals(getPromise());
-    }
-
-    private void recordHeartbeat() {
-        heartbeatSeen = true;
-        timeoutExtended = false;
-        lastHeartbeatAtMs = environment.loop().monotonicMillis();
-        lastAppendAtMs = lastHeartbeatAtMs;
-    }
-
-    /**
-     * Restarts the failure timeout for a primary that resumes after a pause, because its next heartbeat waits behind the
-     * requests that arrived meanwhile. That happens once between two heartbeats, so a stuck disk is still detected. See
-     * journal/failure-timeout.md.
-     */
-    private void recordAppend() {
-        long nowMs = environment.loop().monotonicMillis();
-        boolean resumed =
-                heartbeatSeen && nowMs - lastAppendAtMs > environment.getSetting(Setting.FAILURE_TIMEOUT_MS) / 4;
-        if (resumed && !timeoutExtended) {
-            timeoutExtended = true;
-            lastHeartbeatAtMs = nowMs;
-        }
-        lastAppendAtMs = nowMs;
     }
 
     void append(WitnessAppend append, History history, Consumer<WitnessAppendReply> output) {
@@ -210,11 +177,7 @@ final class WitnessShard {
     }
 
     private Result appendChunks(WitnessAppend append, WitnessAppendReply.Builder reply) {
-        if (append.getCompletedHeartbeat() > completedHeartbeat) {
-            completedHeartbeat = append.getCompletedHeartbeat();
-            recordHeartbeat();
-        }
-        recordAppend();
+        liveness.recordAppend(append);
         LogPoint previous = append.getPrevious();
         // After a forced failover, even the trimmed records may belong to a history that was abandoned.
         boolean predatesForcedEpoch =
@@ -250,6 +213,11 @@ final class WitnessShard {
         reply.setMatchedPosition(previous.getPosition()).setBodiesAfterPosition(previous.getPosition());
         for (LogChunk chunk : append.getChunksList()) {
             storeChunk(chunk);
+            checkState(
+                    hasRecord(chunk.getEpoch(), Protos.getLastPosition(chunk)),
+                    "The log lacks the end of the stored chunk with epoch=%s and first_position=%s",
+                    chunk.getEpoch(),
+                    chunk.getFirstPosition());
             reply.setMatchedPosition(Protos.getLastPosition(chunk));
             if (chunk.getBodiesMissing()) {
                 reply.setBodiesAfterPosition(reply.getMatchedPosition());

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.witness;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
@@ -46,6 +48,14 @@ public final class WitnessStorage {
     }
 
     void saveMetadata(WitnessMetadata.Builder changed) {
+        checkState(
+                changed.getPromise().getEpoch() >= metadata.getPromise().getEpoch()
+                        && changed.getForcedEpoch() >= metadata.getForcedEpoch(),
+                "The promised epoch=%s or forced_epoch=%s would decrease, to %s and %s",
+                metadata.getPromise().getEpoch(),
+                metadata.getForcedEpoch(),
+                changed.getPromise().getEpoch(),
+                changed.getForcedEpoch());
         metadata = changed.build();
         getLog(0).setMetadata(metadata.toByteString());
     }

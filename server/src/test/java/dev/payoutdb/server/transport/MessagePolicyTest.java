@@ -28,7 +28,7 @@ class MessagePolicyTest {
             handover       | gateway      | node-1-0 node-1-1
             batch_query    | gateway      | node-1-0 node-1-1
             receipt_read   | gateway      | node-1-0 node-1-1
-            seal           | witness-east | node-1-0 node-1-1
+            seal           | witness-east | node-1-0 node-1-1 coordinator-east coordinator-west coordinator-central
             witness_append | witness-east | node-1-0 node-1-1
             chunk_read     | witness-east | node-1-0 node-1-1 witness-east witness-west witness-central
             fetch          | node-1-0     | node-1-0 node-1-1

@@ -172,8 +172,16 @@ public final class Machine {
         loop.runTask(this::startProcess);
     }
 
-    /** Kills the process. Its unsynced writes stay in the page cache. */
+    /** Kills the process. Its connections close, and its unsynced writes stay in the page cache. */
     public void crash() {
+        if (isRunning()) {
+            cluster.getNetwork().closeConnections(spec.name());
+        }
+        crashSilently();
+    }
+
+    /** As {@link #crash}, but peers notice only the silence. */
+    public void crashSilently() {
         if (isRunning()) {
             world.trace().recordEvent("fault.crash", spec.name());
             lastUncleanStopNanos = world.scheduler().getNowNanos();
@@ -182,7 +190,7 @@ public final class Machine {
     }
 
     public void cutPower() {
-        crash();
+        crashSilently();
         world.trace().recordEvent("fault.power-cut", spec.name());
         disk.cutPower();
     }
@@ -196,6 +204,7 @@ public final class Machine {
         world.trace().recordEvent("fault.orderly-stop", spec.name());
         loop.runTask(() -> stopAction.accept(() -> {
             terminate();
+            cluster.getNetwork().closeConnections(spec.name());
             world.scheduler().schedule(0, onStopped);
         }));
     }

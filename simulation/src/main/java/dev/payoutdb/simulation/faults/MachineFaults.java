@@ -24,6 +24,7 @@ final class MachineFaults {
 
     enum Kind {
         CRASH,
+        REJECTED_CONNECTIONS,
         POWER_CUT,
         POWER_CUT_INSIDE_TASK,
         ORDERLY_STOP,
@@ -68,6 +69,11 @@ final class MachineFaults {
         String name = machine.getName();
         switch (kind) {
             case CRASH -> restartAfter(machine, machine::crash);
+            case REJECTED_CONNECTIONS -> {
+                // A firewall makes the running process seem to have exited.
+                cluster.getWorld().trace().recordEvent("fault.rejected-connections", name);
+                cluster.getNetwork().closeConnections(name);
+            }
             case POWER_CUT -> restartAfter(machine, machine::cutPower);
             case POWER_CUT_INSIDE_TASK -> storage.armPowerCut(random.nextInt(MAX_CHANGES_BEFORE_POWER_CUT));
             case ORDERLY_STOP -> machine.stopInOrder(() -> clock.undoLater(machine::start));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,30 @@ public final class SimulatedNetwork {
     public boolean isReachable(String source, String destination) {
         Packet probe = new Packet(source, destination, Envelope.getDefaultInstance());
         return filters.stream().noneMatch(filter -> filter.matches(probe));
+    }
+
+    /** Closes the connections of {@code name}, whose host then refuses new ones until the process runs again. */
+    public void closeConnections(String name) {
+        Host host = getHost(name);
+        Endpoint closed = host.endpoint;
+        hosts.keySet().stream().sorted().map(this::getHost).forEach(peer -> {
+            Endpoint observer = peer.endpoint;
+            if (observer == null || observer.exitListener == null || !isConnectable(name, peer.name)) {
+                return;
+            }
+            Consumer<String> listener = observer.exitListener;
+            long oneWayNanos = LOCAL_DELAY_NANOS + JITTER_NANOS + host.site.getDelayNanos(peer.site);
+            // The close, the new connection's first packet, and its refusal.
+            world.scheduler().scheduleNanos(3 * oneWayNanos, () -> {
+                if (Objects.equals(host.endpoint, closed) && isConnectable(name, peer.name)) {
+                    observer.loop.runTask(() -> listener.accept(name));
+                }
+            });
+        });
+    }
+
+    private boolean isConnectable(String first, String second) {
+        return isReachable(first, second) && isReachable(second, first);
     }
 
     /** Passes {@code packet} through the filters and the noise, to its destination. */
@@ -159,6 +184,7 @@ public final class SimulatedNetwork {
         private final String name;
         private final SimulatedEventLoop loop;
         private Receiver receiver = (_, _) -> {};
+        private @Nullable Consumer<String> exitListener;
 
         Endpoint(String name, SimulatedEventLoop loop) {
             this.name = name;
@@ -183,6 +209,11 @@ public final class SimulatedNetwork {
         @Override
         public void setReceiver(Receiver receiver) {
             this.receiver = receiver;
+        }
+
+        @Override
+        public void setExitListener(Consumer<String> listener) {
+            exitListener = listener;
         }
 
         void deliver(Packet packet) {

@@ -64,6 +64,9 @@ public final class WitnessQuorum {
     private boolean heartbeatSynced;
     private long completedHeartbeat;
     private long lastHeartbeatAtMs;
+    private long heartbeatStartedAtMs;
+    private int fastestHeartbeatMs = Integer.MAX_VALUE;
+    private long lastRoundAtMs;
 
     public WitnessQuorum(ShardContext context, Scope scope, Leadership leadership, WitnessRetention retention) {
         this.context = context;
@@ -98,6 +101,16 @@ public final class WitnessQuorum {
     void start(Runnable onRoundConfirmed) {
         this.onRoundConfirmed = onRoundConfirmed;
         scope.repeat(context.getSetting(Setting.HEARTBEAT_INTERVAL_MS), this::sendHeartbeat);
+        replicateIfIdle();
+    }
+
+    /** The failure timeout runs from the last append, so the time between two appends reduces the pause that it tolerates. */
+    private void replicateIfIdle() {
+        long maxIdleMs = Math.ceilDiv(context.getSetting(Setting.HEARTBEAT_INTERVAL_MS), 2) + 1;
+        if (context.getMonotonicMs() - lastRoundAtMs >= maxIdleMs) {
+            replicate();
+        }
+        scope.schedule(Math.max(1, lastRoundAtMs + maxIdleMs - context.getMonotonicMs()), this::replicateIfIdle);
     }
 
     public List<WitnessLink> getLinks() {
@@ -152,6 +165,7 @@ public final class WitnessQuorum {
     /** Begins a round: fsyncs the log, and sends it to the witnesses at the same time. */
     void replicate() {
         round++;
+        lastRoundAtMs = context.getMonotonicMs();
         links.forEach(this::sendAppend);
         links.forEach(this::sendBacklog);
         long endPosition = context.getLog().getEnd().getPosition();
@@ -187,6 +201,7 @@ public final class WitnessQuorum {
                         context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
                 .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
+                .setRoundTripMs(fastestHeartbeatMs)
                 .setTrimPosition(retention.getTrimPosition(link));
     }
 
@@ -260,6 +275,7 @@ public final class WitnessQuorum {
         committedAtLastHeartbeat = context.getLog().getCommittedPosition();
         if (heartbeatRound == 0) {
             heartbeatRound = getNextRound();
+            heartbeatStartedAtMs = nowMs;
             heartbeatSynced = false;
             context.getLog().markCommitted(committedAtLastHeartbeat);
             context.logStore().sync(scope.guard(() -> {
@@ -284,6 +300,7 @@ public final class WitnessQuorum {
         heartbeatRound = 0;
         completedHeartbeat++;
         lastHeartbeatAtMs = context.getMonotonicMs();
+        fastestHeartbeatMs = (int) Math.min(fastestHeartbeatMs, lastHeartbeatAtMs - heartbeatStartedAtMs);
         if (isLate) {
             // After a pause the witnesses are close to reporting silence, so send completedHeartbeat at once.
             replicate();
