@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import com.google.common.collect.Range;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchReport;
 import dev.payoutdb.core.proto.ConfigurationReport;
@@ -8,6 +9,7 @@ import dev.payoutdb.core.proto.FinalPullList;
 import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.PullRange;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
@@ -45,6 +47,9 @@ public final class Gateway {
     private static final long TICK_MS = 5;
     /** How long an orderly stop waits for requests in flight. */
     private static final long DRAIN_TIMEOUT_MS = 5_000;
+
+    /** Covers the batches that a dead primary can have left open. Its successor asks about older ones by name. */
+    private static final int MAX_FENCE_STATUSES = 64;
 
     private enum Phase {
         RUNNING,
@@ -240,9 +245,24 @@ public final class Gateway {
 
     private void handleBatchQuery(ShardPuller puller, String peer, Envelope request) {
         puller.observePrimary(request.getBatchQuery().getEpoch(), peer);
+        BatchReport.Builder report = BatchReport.newBuilder();
+        List<PullId> pulls = request.getBatchQuery().getPullsList();
+        if (request.getBatchQuery().getAllPulls()) {
+            Range<Long> range = puller.getTable().getAttestedRange(MAX_FENCE_STATUSES);
+            report.setAttestedRange(PullRange.newBuilder()
+                    .setGatewayIncarnation(incarnation)
+                    .setFloorSequence(range.lowerEndpoint())
+                    .setEndSequence(range.upperEndpoint()));
+            pulls = puller.getTable().listWritten(range).stream()
+                    .map(sequence -> PullId.newBuilder()
+                            .setGatewayIncarnation(incarnation)
+                            .setSequence(sequence)
+                            .build())
+                    .toList();
+        }
         List<PullStatus> statuses = new ArrayList<>();
         long byteCount = 0;
-        for (PullId pull : request.getBatchQuery().getPullsList()) {
+        for (PullId pull : pulls) {
             PullStatus status = attestPull(request.getShard(), pull);
             byteCount += status.getSerializedSize();
             // Every state is answered. Once the reply is near the message limit, a pull with receipts is reported as
@@ -256,7 +276,7 @@ public final class Gateway {
                                     .build()
                             : status);
         }
-        BatchReport.Builder report = BatchReport.newBuilder().addAllStatuses(statuses);
+        report.addAllStatuses(statuses);
         environment
                 .network()
                 .send(peer, Protos.createReply(request).setBatchReport(report).build());

@@ -2,9 +2,12 @@ package dev.payoutdb.server.gateway;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import dev.payoutdb.core.proto.FinalPullList;
 import dev.payoutdb.core.proto.PullStatus;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -109,6 +112,22 @@ final class PullTable {
             return PullStatus.State.ABANDONED;
         }
         return state == State.WRITING ? PullStatus.State.WRITING : PullStatus.State.WRITTEN;
+    }
+
+    /** Returns the newest sequences whose pulls can no longer begin a write, with at most {@code maxWrittenCount} written ones. */
+    Range<Long> getAttestedRange(int maxWrittenCount) {
+        long endSequence = unwritten.isEmpty() ? nextSequence : unwritten.firstKey();
+        long startSequence = written.headMap(endSequence, false).descendingKeySet().stream()
+                .skip(maxWrittenCount)
+                .findFirst()
+                .map(sequence -> sequence + 1)
+                .orElse(floorSequence);
+        return Range.closedOpen(startSequence, endSequence);
+    }
+
+    /** Returns the sequences in {@code range} that are not abandoned. */
+    List<Long> listWritten(Range<Long> range) {
+        return List.copyOf(Maps.subMap(written, range).keySet());
     }
 
     void raiseFloor(long sequence) {

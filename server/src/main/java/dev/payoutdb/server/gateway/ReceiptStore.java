@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BatchDigest;
 import dev.payoutdb.core.proto.FinalPullList;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.PullId;
@@ -15,6 +16,7 @@ import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.ReceiptDigest;
 import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -177,23 +180,48 @@ final class ReceiptStore {
                 ? createKey(kind, shard, read.getStoredAfterPosition() + 1)
                 : Bytes.concat(createKey(kind, shard), read.getCursor().toByteArray());
         byte[] endKey = createKey(kind, shard + 1);
-        ByteArrayOutputStream values = new ByteArrayOutputStream();
-        page.setNextCursor(copyRows(history, startKey, endKey, pageBytes, values))
-                .setCompressedPages(ReceiptPages.compress(values.toByteArray()));
+        if (read.getDigestsOnly()) {
+            page.setNextCursor(visitRows(
+                    history,
+                    startKey,
+                    endKey,
+                    () -> page.getBatchDigestsCount() >= ReceiptDigest.MAX_BATCH_COUNT,
+                    row -> addDigest(row, page)));
+        } else {
+            ByteArrayOutputStream values = new ByteArrayOutputStream();
+            page.setNextCursor(visitRows(
+                            history,
+                            startKey,
+                            endKey,
+                            () -> values.size() >= pageBytes,
+                            row -> values.writeBytes(row.value())))
+                    .setCompressedPages(ReceiptPages.compress(values.toByteArray()));
+        }
     }
 
-    /** Copies about {@code maxBytes} of values, and returns the cursor of the next row, which is empty after the last. */
-    private ByteString copyRows(
-            History history, byte[] startKey, byte[] endKey, long maxBytes, ByteArrayOutputStream values) {
+    private static void addDigest(Row row, ReceiptPage.Builder page) {
+        List<Receipt> receipts = parseReceipts(row.value());
+        if (!receipts.isEmpty()) {
+            ReceiptDigest digest = new ReceiptDigest();
+            receipts.forEach(digest::addReceipt);
+            page.addBatchDigests(BatchDigest.newBuilder()
+                    .setBatchPosition(ByteBuffer.wrap(row.key()).getLong(SHARD_PREFIX_BYTES))
+                    .setDigest(digest.computeValue()));
+        }
+    }
+
+    /** Visits rows until {@code isFull}, and returns the cursor of the next row, which is empty after the last. */
+    private ByteString visitRows(
+            History history, byte[] startKey, byte[] endKey, BooleanSupplier isFull, Consumer<Row> visitor) {
         byte[] nextKey = startKey;
         while (true) {
             List<Row> scannedRows = rows.scan(nextKey, endKey, SCAN_ROW_COUNT);
             for (Row row : scannedRows) {
-                if (values.size() >= maxBytes) {
+                if (isFull.getAsBoolean()) {
                     return ByteString.copyFrom(row.key()).substring(SHARD_PREFIX_BYTES);
                 }
                 if (belongsToHistory(row.key(), history)) {
-                    values.writeBytes(row.value());
+                    visitor.accept(row);
                 }
             }
             if (scannedRows.size() < SCAN_ROW_COUNT) {

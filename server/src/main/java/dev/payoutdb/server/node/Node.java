@@ -18,6 +18,7 @@ import dev.payoutdb.server.node.failover.FailureDetector;
 import dev.payoutdb.server.node.failover.PromotionPlan;
 import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
+import dev.payoutdb.server.node.reconciliation.SettledBatches;
 import dev.payoutdb.server.node.replication.LogServer;
 import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
@@ -58,6 +59,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final StateRepair stateRepair;
     private final ReadService reads;
     private final FailureDetector detector;
+    private final SettledBatches settledBatches;
     private final StatusPublisher statusPublisher;
     private final WriteIntake writeIntake;
     private Scope roleScope;
@@ -99,6 +101,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
         snapshotServer = new SnapshotServer(context, store);
         stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);
+        settledBatches = new SettledBatches(
+                context.getState(), () -> context.getReplayPoint().getPosition());
         detector = new FailureDetector(context, nodeScope, this);
         writeIntake =
                 new WriteIntake(context, nodeScope, () -> getRole() == NodeStatus.Role.CANDIDATE, this::dispatchWrites);
@@ -106,6 +110,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     public void start() {
+        context.listen(nodeScope, settledBatches);
         new NodeLogRepair(context, nodeScope, logServer, snapshotLoader.getDiscardGuard(), this::stepDownUnlessFollower)
                 .start(this::startAsFollower);
     }
@@ -209,7 +214,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void becomePrimary(Leadership leadership) {
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
-        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership));
+        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, settledBatches));
         primary.start(() -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();

@@ -1,10 +1,12 @@
 package dev.payoutdb.server.node;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.NodeStatus;
@@ -29,12 +31,15 @@ import dev.payoutdb.server.node.commit.WitnessRetention;
 import dev.payoutdb.server.node.configuration.ConfigurationUpdater;
 import dev.payoutdb.server.node.failover.Switchover;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
+import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.outbox.Outbox;
 import dev.payoutdb.server.node.reconciliation.BodyRecovery;
 import dev.payoutdb.server.node.reconciliation.ClaimScanServer;
 import dev.payoutdb.server.node.reconciliation.Reconciler;
-import dev.payoutdb.server.node.reconciliation.SourcePrefetch;
+import dev.payoutdb.server.node.reconciliation.SettledBatches;
 import dev.payoutdb.server.node.replication.FollowerTracker;
+import dev.payoutdb.server.node.shard.Recovery;
+import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
@@ -55,7 +60,6 @@ import java.util.stream.Stream;
  * of the gap is known. Closing its scope deposes it.
  */
 final class Primary implements NodeRole, WitnessRetention {
-    private static final long FETCH_HOLD_MS = 2_000;
 
     /** Half of the level at which a witness alarms, so that a stalled replica raises no alarm and stops no write. */
     private static final int REPLICA_RETENTION_CAPACITY_PERCENT = 25;
@@ -63,7 +67,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final ShardContext context;
     private final Scope scope;
     private final Leadership leadership;
-    private final SourcePrefetch prefetch;
+    private final Recovery recovery;
     private final ShardState state;
     private final WitnessQuorum quorum;
     private final CommitLog commitLog;
@@ -82,14 +86,14 @@ final class Primary implements NodeRole, WitnessRetention {
     private final ListingQueue listingQueue;
     private final PayRunHandler payRuns;
     private final OperatorActions actions;
-    private boolean active;
-    private boolean reconciled;
 
-    Primary(ShardContext context, Scope scope, Leadership leadership) {
-        prefetch = new SourcePrefetch();
+    Primary(ShardContext context, Scope scope, Leadership leadership, SettledBatches settledBatches) {
+
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;
+        recovery = new Recovery(leadership.getEpoch(), context.getLog(), context.getState(), context::getMonotonicMs);
+        List.of(Phase.SEALING, Phase.COPYING_TAIL, Phase.APPLYING_TAIL).forEach(recovery::transitionTo);
         state = context.getState();
         quorum = new WitnessQuorum(context, scope, leadership, this);
         commitLog = new CommitLog(context, scope, quorum, leadership.getEpoch());
@@ -112,10 +116,11 @@ final class Primary implements NodeRole, WitnessRetention {
         reconciler = new Reconciler(
                 context,
                 scope,
+                recovery,
                 commitLog,
                 appender,
                 bodyRecovery,
-                prefetch,
+                settledBatches,
                 outbox::isPulling,
                 configuration::isCurrent);
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
@@ -127,29 +132,39 @@ final class Primary implements NodeRole, WitnessRetention {
 
     void start(Runnable onActive) {
         commitLog.start();
-        long gapEndPosition = quorum.getEpochStartPosition() - 1;
-        prefetch.retainIfCovering(leadership.epochStart().getReplayPosition(), gapEndPosition);
-        bodyRecovery.searchEarly(leadership.epochStart(), gapEndPosition, prefetch, this::findOldSiteWitness);
-        commitLog.awaitEpochStart(() -> configuration.start(() -> {
-            active = true;
-            context.listen(scope, appender);
-            followers.start();
-            outbox.start();
-            reconciler.start(
-                    Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
-                            .toList(),
-                    this::onResultAppended);
-            batches.start(leadership.sealedAtMs(), reconciler::onGatewaysFenced);
-            onActive.run();
-        }));
+        outbox.acceptPulls();
+        EpochStart epochStart = leadership.epochStart();
+        if (!EpochStarts.skipsSealQuorum(epochStart)) {
+            GatewayFence.sendQueries(context, getEpoch());
+            if (epochStart.getReplayPosition() < quorum.getEpochStartPosition() - 1) {
+                reconciler.requestDigests(epochStart.getReplayPosition());
+            }
+        }
+        commitLog.awaitEpochStart(() -> {
+            recovery.transitionTo(Phase.CONFIGURING);
+            configuration.start(() -> becomeActive(onActive));
+        });
+    }
+
+    private void becomeActive(Runnable onActive) {
+        recovery.transitionTo(Phase.FENCING);
+        context.listen(scope, appender);
+        followers.start();
+        outbox.start();
+        reconciler.start(
+                Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
+                        .toList(),
+                this::onResultAppended);
+        // The held writes are appended here, and so share the commit of the result.
+        onActive.run();
+        batches.start(recovery.getSealedAtMs(), reconciler::reconcileLedgers);
     }
 
     private void onResultAppended() {
         if (reconciler.isSignOffAppended()) {
             outbox.servePullsBehindSignOff();
         }
-        // The timer lets the first batches leave before the followers' backlog is read.
-        commitLog.awaitAllApplied(() -> scope.schedule(0, () -> reconciled = true));
+        commitLog.flushNow();
     }
 
     /**
@@ -157,7 +172,8 @@ final class Primary implements NodeRole, WitnessRetention {
      * gap would only stop their reads.
      */
     boolean holdsFetches() {
-        return !reconciled && context.getMonotonicMs() - leadership.sealedAtMs() < FETCH_HOLD_MS;
+        return !recovery.hasReached(Phase.FINISHED)
+                && context.getMonotonicMs() - recovery.getSealedAtMs() < Recovery.FETCH_HOLD_MS;
     }
 
     long getEpoch() {
@@ -165,7 +181,7 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     boolean isActive() {
-        return active;
+        return recovery.hasReached(Phase.FENCING);
     }
 
     /** Offers this role to a follower, with {@code reason} as the attribution. */
@@ -211,7 +227,7 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     boolean canConfirmEpoch() {
-        return active && isCommitting() && !commitLog.isOverloaded();
+        return isActive() && isCommitting() && !commitLog.isOverloaded();
     }
 
     void confirmEpoch(Runnable onConfirmed) {
@@ -222,19 +238,26 @@ final class Primary implements NodeRole, WitnessRetention {
 
     /** Handles a message, and returns false if it is not for this primary in its present state. */
     boolean receive(String peer, Envelope envelope) {
-        if (envelope.hasWitnessAppendReply()) {
-            quorum.receive(peer, envelope);
-            return true;
+        switch (envelope.getMessageCase()) {
+            case WITNESS_APPEND_REPLY -> quorum.receive(peer, envelope);
+            case CLAIM_REQUEST, WRITE_REQUEST -> writePacer.receive(peer, envelope);
+            case PULL -> {
+                if (envelope.getPull().getEpoch() != getEpoch()) {
+                    return false;
+                }
+                // A primary that cannot commit would only make the payouts of the batch look sent.
+                runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
+            }
+            case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
+            default -> {
+                return isActive() && receiveWhileActive(peer, envelope);
+            }
         }
-        if (envelope.hasClaimRequest() || envelope.hasWriteRequest()) {
-            writePacer.receive(peer, envelope);
-            return true;
-        }
-        return active && receiveWhileActive(peer, envelope);
+        return true;
     }
 
     private void handleWrites(String router, Envelope envelope) {
-        if (!active || !isCommitting() || switchover.isDraining()) {
+        if (!isActive() || !isCommitting() || switchover.isDraining()) {
             WriteHandler.refuse(context, router, envelope, WriteStatus.NOT_PRIMARY);
         } else if (envelope.hasClaimRequest()) {
             writes.receiveClaims(router, envelope);
@@ -251,14 +274,6 @@ final class Primary implements NodeRole, WitnessRetention {
 
     private boolean receiveWhileActive(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
-            case PULL -> {
-                if (envelope.getPull().getEpoch() != getEpoch()) {
-                    return false;
-                }
-                // A primary that cannot commit would only make the payouts of the batch look sent.
-                runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
-            }
-            case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
             case FOLLOWER_REPORT -> {
                 reconciler.observeFollower(peer, envelope.getFollowerReport().getDurable());
@@ -345,7 +360,7 @@ final class Primary implements NodeRole, WitnessRetention {
         if (!context.areRemoteBodiesEnabled()) {
             return false;
         }
-        if (!active) {
+        if (!isActive()) {
             return leadership.epochStart().getReplayPosition() < quorum.getEpochStartPosition() - 1
                     || state.getHeader().getUnresolvedCount() > 0;
         }
@@ -357,7 +372,7 @@ final class Primary implements NodeRole, WitnessRetention {
     /** A witness with room also keeps what a lagging replica lacks, so that it can be promoted if the standby is lost too. */
     @Override
     public long getTrimPosition(WitnessLink witness) {
-        if (!active) {
+        if (!isActive()) {
             return 0;
         }
         long position = bodyRecovery.limitTrimPosition(witness.getName(), followers.getReplicatedPosition());
@@ -381,7 +396,7 @@ final class Primary implements NodeRole, WitnessRetention {
 
     /** Returns whether no ledger needs a body from the log or the state of {@code node}, as it last reported them. */
     boolean isSearched(String node) {
-        return active && bodyRecovery.isSearched(node);
+        return isActive() && bodyRecovery.isSearched(node);
     }
 
     /** As {@link #isSearched(String)}, for {@code follower} as it was when it sent {@code fetch}. */

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
@@ -24,6 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the outcome of every open batch, from its gateway's report. It asks about late batches, and at a promotion
@@ -50,7 +54,16 @@ public final class BatchMonitor {
     /** The batches of older epochs about which no gateway has answered. */
     private final Set<Long> unfencedPositions = new TreeSet<>();
 
-    private Runnable onFenced = () -> {};
+    private final Set<Long> matchedPositions = new HashSet<>();
+    private final Set<String> mismatchedGateways = new HashSet<>();
+    private boolean mayLeaveUncertain;
+
+    /** Keeps the reports that arrive before {@link #start}. */
+    private @Nullable GatewayFence earlyReports = new GatewayFence();
+
+    /** Set from {@link #start} until the fence is complete. */
+    private @Nullable Consumer<GatewayFence.Result> onFenced;
+
     private long inheritedThroughPosition;
     private long lastOverdueQueryAtMs = ShardContext.NEVER_MS;
 
@@ -64,7 +77,7 @@ public final class BatchMonitor {
     }
 
     /** Runs {@code onFenced} once no batch of an older epoch can begin to be written. */
-    public void start(long sealedAtMs, Runnable onFenced) {
+    public void start(long sealedAtMs, Consumer<GatewayFence.Result> onFenced) {
         this.onFenced = onFenced;
         inheritedThroughPosition = state.getApplied().getPosition();
         unfencedPositions.addAll(state.getOpenBatches().keySet());
@@ -78,6 +91,11 @@ public final class BatchMonitor {
                 }
             });
         });
+        GatewayFence fence = requireNonNull(earlyReports);
+        earlyReports = null;
+        state.getOpenBatches()
+                .forEach((position, stored) -> fence.findFinalStatus(stored.getBatch())
+                        .ifPresent(status -> receiveStatus(position, stored.getBatch(), status)));
         scope.repeat(QUERY_INTERVAL_MS, this::queryLateBatches);
         reportIfFenced();
     }
@@ -93,10 +111,10 @@ public final class BatchMonitor {
     }
 
     private void reportIfFenced() {
-        if (unfencedPositions.isEmpty()) {
-            Runnable callback = onFenced;
-            onFenced = () -> {};
-            callback.run();
+        Consumer<GatewayFence.Result> callback = onFenced;
+        if (callback != null && unfencedPositions.isEmpty()) {
+            onFenced = null;
+            callback.accept(new GatewayFence.Result(matchedPositions, mismatchedGateways, mayLeaveUncertain));
         }
     }
 
@@ -134,6 +152,7 @@ public final class BatchMonitor {
                 && !batch.getOverdue()
                 && !closingPositions.contains(position)
                 && overduePositions.add(position)) {
+            mayLeaveUncertain = true;
             commitLog.append(LogRecord.newBuilder()
                     .setOutcome(
                             BatchOutcome.newBuilder().setBatchPosition(position).setDisposition(Disposition.OVERDUE)));
@@ -141,6 +160,10 @@ public final class BatchMonitor {
     }
 
     public void receiveReport(String gateway, BatchReport report) {
+        if (earlyReports != null) {
+            earlyReports.addReport(gateway, report);
+            return;
+        }
         for (PullStatus status : report.getStatusesList()) {
             state.getOpenBatches().forEach((position, stored) -> {
                 OutboxBatch batch = stored.getBatch();
@@ -197,9 +220,21 @@ public final class BatchMonitor {
                                     : ReceiptConflicts.createInvalid(receipt));
                 }
             }
+            if (onFenced != null && outcome.getDisposition() == Disposition.CLOSED) {
+                recordComparison(position, batch, status.getReceiptsCount(), outcome.getReceiptsCount());
+            }
             commitLog.awaitApplied(
                     commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
                     () -> closingPositions.remove(position));
+        }
+    }
+
+    private void recordComparison(long position, OutboxBatch batch, int reportedCount, int matchedCount) {
+        mayLeaveUncertain |= matchedCount < batch.getIdempotencyKeysCount();
+        if (matchedCount < reportedCount) {
+            mismatchedGateways.add(batch.getGateway());
+        } else if (matchedCount > 0) {
+            matchedPositions.add(position);
         }
     }
 

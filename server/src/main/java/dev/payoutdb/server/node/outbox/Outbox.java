@@ -70,6 +70,7 @@ public final class Outbox implements StateListener {
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
 
     private boolean draining;
+    private boolean started;
     private boolean serveScheduled;
 
     public Outbox(ShardContext context, Scope scope, CommitLog commitLog, Supplier<String> providerInForce) {
@@ -85,10 +86,15 @@ public final class Outbox implements StateListener {
         return sizeLimit;
     }
 
+    /** Begins to hold pulls, so that the first batch need not wait for one. None gets a batch before {@link #start}. */
+    public void acceptPulls() {
+        scope.repeat(EXPIRY_INTERVAL_MS, this::expirePulls);
+    }
+
     public void start() {
+        started = true;
         context.listen(scope, queue);
         context.listen(scope, this);
-        scope.repeat(EXPIRY_INTERVAL_MS, this::expirePulls);
     }
 
     /** Stops or resumes new batches, around a switchover. */
@@ -139,7 +145,7 @@ public final class Outbox implements StateListener {
     }
 
     private void servePulls() {
-        if (state.isOutboxOpen()) {
+        if (started && state.isOutboxOpen()) {
             appendBatches();
         }
     }
@@ -251,6 +257,10 @@ public final class Outbox implements StateListener {
 
     /** Returns the lowest sequence that an open batch names, or that a future one may. */
     private long computeFloor(Puller puller) {
+        if (!started) {
+            // The unapplied tail may have batches of any earlier pull.
+            return 0;
+        }
         long floor = puller.held.isEmpty()
                 ? puller.highestSequence + 1
                 : puller.held.getFirst().request().getPull().getPull().getSequence();

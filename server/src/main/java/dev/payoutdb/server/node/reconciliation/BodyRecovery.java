@@ -1,10 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.payoutdb.core.proto.EpochStart;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
@@ -17,28 +14,22 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the bodies of unresolved ledger entries from the witnesses and nodes that have them, now or whenever one
  * returns. Until a source has been read, it is not allowed to discard that part of its log.
  */
 public final class BodyRecovery {
-    private static final long EARLY_CHECK_INTERVAL_MS = 10;
     private static final long CHECK_INTERVAL_MS = 100;
     private static final long RETRY_DELAY_MS = 2_000;
     private static final int MAX_CONSECUTIVE_FAILURES = 2;
-
-    /** The silence of a source after which the next one is searched. */
-    private static final long NEXT_SOURCE_SILENCE_MS = 1_000;
-
-    /** The silence of a source after which entries may stay unresolved. It counts from before the promotion. */
-    private static final long UNRESOLVED_SILENCE_MS = 2_000;
 
     /**
      * A source is searched again after a restart, because it may have another disk. So is a follower that advances within
@@ -62,7 +53,8 @@ public final class BodyRecovery {
     /** The ledgers that still constrain what a source may discard. */
     private final List<Ledger> retainingLedgers = new ArrayList<>();
 
-    private Runnable onIdle = () -> {};
+    private List<String> allSources = List.of();
+    private @Nullable Runnable onSearched;
     private int consecutiveFailureCount;
 
     /**
@@ -89,38 +81,16 @@ public final class BodyRecovery {
         state = context.getState();
     }
 
-    /** While the gap is still being applied, continues the prefetch, or reads {@code likelySource} once it answers. */
-    public void searchEarly(
-            EpochStart start, long endPosition, SourcePrefetch prefetch, Supplier<Optional<String>> likelySource) {
-        // A prefetched range was read before the seal, so it does not count as searched.
-        prefetch.takeBodies()
-                .ifPresentOrElse(
-                        bodies -> startSearch(
-                                bodies.getWitness(),
-                                commitLog.getEpoch(),
-                                bodies.stop(),
-                                bodies.getThroughPosition(),
-                                endPosition),
-                        () -> awaitSource(start, endPosition, likelySource));
-    }
-
-    private void awaitSource(EpochStart start, long endPosition, Supplier<Optional<String>> likelySource) {
-        if (start.getReplayPosition() < endPosition && state.getApplied().getPosition() <= endPosition) {
-            likelySource
-                    .get()
-                    .ifPresentOrElse(
-                            source -> startSearch(
-                                    source, commitLog.getEpoch(), List.of(), start.getReplayPosition(), endPosition),
-                            () -> scope.schedule(
-                                    EARLY_CHECK_INTERVAL_MS, () -> awaitSource(start, endPosition, likelySource)));
-        }
-    }
-
-    /** Starts searching, and runs {@code onIdle} whenever no reachable source is left to read, or they keep failing. */
-    void start(Runnable onIdle) {
-        this.onIdle = onIdle;
+    void start(List<String> allSources) {
+        this.allSources = allSources;
         state.getLedgers().getAll().stream().filter(ledger -> !ledger.isEmpty()).forEach(retainingLedgers::add);
         scope.repeat(CHECK_INTERVAL_MS, this::searchNext);
+    }
+
+    /** Runs {@code callback} once the unreconciled ledgers have all their bodies, or no source that answers is left to search. */
+    void awaitSearches(Runnable callback) {
+        onSearched = callback;
+        searchNext();
     }
 
     /** Returns the sources that were read to the end. */
@@ -147,34 +117,52 @@ public final class BodyRecovery {
     }
 
     private boolean needsSearch(String source, Ledger ledger) {
-        return !completedSearches.contains(createSearch(source, ledger.getEpoch())) && ledger.countUnresolved() > 0;
+        return !completedSearches.contains(createSearch(source, ledger)) && ledger.countUnresolved() > 0;
     }
 
-    private Search createSearch(String source, long ledgerEpoch) {
-        Ledger ledger = state.getLedgers().find(ledgerEpoch);
+    private Search createSearch(String source, Ledger ledger) {
         long position = followerPositions.applyAsLong(source);
-        long positionInGap = ledger == null || position <= ledger.getBodySearchPosition()
-                ? 0
-                : Math.min(position, ledger.getEndPosition());
-        return new Search(source, incarnations.applyAsLong(source), ledgerEpoch, positionInGap);
+        long positionInGap =
+                position <= ledger.getBodySearchPosition() ? 0 : Math.min(position, ledger.getEndPosition());
+        return new Search(source, incarnations.applyAsLong(source), ledger.getEpoch(), positionInGap);
     }
 
     private void searchNext() {
-        if (!retainingLedgers.isEmpty() && !isAwaitingSearch(NEXT_SOURCE_SILENCE_MS)) {
+        if (!retainingLedgers.isEmpty() && !isAwaitingSearch(Recovery.NEXT_SOURCE_SILENCE_MS)) {
             // Sources that have never failed come first, and then the one whose failure is oldest.
-            List<String> sources = reachableSources.get().stream()
+            List<String> sources = listLiveSources()
                     .filter(source -> !runningSearches.containsKey(source))
                     .filter(source -> context.getMonotonicMs() - getFailedAtMs(source) >= RETRY_DELAY_MS)
                     .sorted(Comparator.comparingLong(this::getFailedAtMs))
                     .toList();
             searchFirstNeeded(sources);
         }
-        boolean hasUnresolved = retainingLedgers.stream().anyMatch(ledger -> ledger.countUnresolved() > 0);
+        Runnable callback = onSearched;
         // Sources that keep failing must not keep the ledger from being reconciled.
-        if (!isAwaitingSearch(hasUnresolved ? UNRESOLVED_SILENCE_MS : NEXT_SOURCE_SILENCE_MS)
-                || consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES) {
-            onIdle.run();
+        if (callback != null
+                && (listAwaitedLedgers().isEmpty()
+                        || !isAwaitingSearch(Recovery.UNRESOLVED_SILENCE_MS)
+                        || consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES)) {
+            onSearched = null;
+            callback.run();
         }
+    }
+
+    /** A source that replied shortly before the promotion may only be slow. Its search starts first, and delays no other for long. */
+    private Stream<String> listLiveSources() {
+        List<String> reachable = reachableSources.get();
+        return Stream.concat(
+                allSources.stream()
+                        .filter(source -> !reachable.contains(source)
+                                && context.messenger().hasRepliedWithin(source, Recovery.UNRESOLVED_SILENCE_MS)),
+                reachable.stream());
+    }
+
+    /** Returns the ledgers whose result waits for bodies. While there is one, no other is searched for. */
+    private List<Ledger> listAwaitedLedgers() {
+        return retainingLedgers.stream()
+                .filter(ledger -> !ledger.isReconciled() && ledger.countUnresolved() > 0)
+                .toList();
     }
 
     /** Ignores a search whose source has been silent for {@code silenceMs}. It goes on, in case the source answers. */
@@ -190,15 +178,11 @@ public final class BodyRecovery {
     }
 
     private void searchFirstNeeded(List<String> sources) {
+        List<Ledger> awaitedLedgers = listAwaitedLedgers();
         for (String source : sources) {
-            for (Ledger ledger : retainingLedgers) {
+            for (Ledger ledger : awaitedLedgers.isEmpty() ? retainingLedgers : awaitedLedgers) {
                 if (needsSearch(source, ledger)) {
-                    startSearch(
-                            source,
-                            ledger.getEpoch(),
-                            List.of(),
-                            ledger.getBodySearchPosition(),
-                            ledger.getEndPosition());
+                    startSearch(source, ledger);
                     return;
                 }
             }
@@ -209,34 +193,19 @@ public final class BodyRecovery {
         return failedAtMs.getOrDefault(source, ShardContext.NEVER_MS);
     }
 
-    private void startSearch(
-            String source,
-            long ledgerEpoch,
-            List<List<LogChunk>> prefetchedPages,
-            long afterPosition,
-            long endPosition) {
-        Search search = createSearch(source, ledgerEpoch);
+    private void startSearch(String source, Ledger ledger) {
+        Search search = createSearch(source, ledger);
         BodySearch bodySearch = new BodySearch(
-                context,
-                scope,
-                commitLog,
-                appender,
-                source,
-                isComplete -> finishSearch(search, afterPosition, isComplete));
+                context, scope, commitLog, appender, source, isComplete -> finishSearch(search, isComplete));
         runningSearches.put(source, bodySearch);
-        bodySearch.start(prefetchedPages, afterPosition, endPosition);
+        bodySearch.start(ledger.getBodySearchPosition(), ledger.getEndPosition());
     }
 
-    private void finishSearch(Search search, long afterPosition, boolean isComplete) {
+    private void finishSearch(Search search, boolean isComplete) {
         runningSearches.remove(search.source());
         consecutiveFailureCount = isComplete ? 0 : consecutiveFailureCount + 1;
         if (isComplete) {
-            // An early search misses the original bodies of entries that an earlier failover had lost too.
-            if (afterPosition
-                    <= requireNonNull(state.getLedgers().find(search.ledgerEpoch()))
-                            .getBodySearchPosition()) {
-                completedSearches.add(search);
-            }
+            completedSearches.add(search);
             readSources.add(search.source());
         } else {
             failedAtMs.put(search.source(), context.getMonotonicMs());

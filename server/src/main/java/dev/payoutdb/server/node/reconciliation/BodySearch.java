@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one range of one source, and restores the bodies that match unresolved entries. Bodies are parsed and hashed on
- * other threads. The read may begin before the epoch start is applied, and so overlaps the application of the gap.
+ * other threads.
  */
 final class BodySearch implements ChunkFetcher.Sink {
 
@@ -61,24 +61,13 @@ final class BodySearch implements ChunkFetcher.Sink {
         this.onFinished = onFinished;
     }
 
-    static ChunkRead.Builder createRead(long afterPosition, long endPosition) {
-        return ChunkRead.newBuilder()
+    /** Searches the source's range {@code (afterPosition, endPosition]}. */
+    void start(long afterPosition, long endPosition) {
+        ChunkRead.Builder read = ChunkRead.newBuilder()
                 .setContent(ChunkRead.Content.BODIES)
                 .setAfterPosition(afterPosition)
                 .setEndPosition(endPosition);
-    }
-
-    /** Searches {@code prefetchedPages}, and then the source's range {@code (afterPosition, endPosition]}. */
-    void start(List<List<LogChunk>> prefetchedPages, long afterPosition, long endPosition) {
-        prefetchedPages.forEach(this::accept);
-        Runnable fetch = () -> ChunkFetcher.fetch(context, scope, source, createRead(afterPosition, endPosition), this);
-        if (prefetchedPages.isEmpty()) {
-            sendRequest(fetch);
-        } else if (afterPosition < endPosition) {
-            awaitCapacity(fetch);
-        } else {
-            finish(true);
-        }
+        sendRequest(() -> ChunkFetcher.fetch(context, scope, source, read, this));
     }
 
     /** Returns whether the search can advance only if the source answers. */
@@ -90,13 +79,9 @@ final class BodySearch implements ChunkFetcher.Sink {
     public void accept(List<LogChunk> chunks) {
         unprocessedPageCount++;
         List<Candidate> candidates = new ArrayList<>();
-        // The timer keeps the pages that waited for the epoch start from blocking the loop together.
         context.environment()
                 .loop()
-                .executeBlocking(
-                        () -> decodeBodies(chunks, candidates),
-                        scope.guard(() ->
-                                commitLog.awaitEpochStart(() -> scope.schedule(0, () -> readPayouts(candidates)))));
+                .executeBlocking(() -> decodeBodies(chunks, candidates), scope.guard(() -> readPayouts(candidates)));
     }
 
     private static void decodeBodies(List<LogChunk> chunks, List<Candidate> candidates) {

@@ -6,35 +6,37 @@ import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads receipts through the gateways, page by page. */
 final class ReceiptReader {
-    /** For a gateway that is not pulling, and so is probably dead. */
-    private static final long SILENT_GATEWAY_TIMEOUT_MS = 700;
-
-    private static final long STORE_TIMEOUT_MS = 2_000;
-    private static final long PROVIDER_TIMEOUT_MS = 15_000;
     private static final long PROBE_INTERVAL_MS = 500;
     private static final long PROBE_TIMEOUT_MS = 1_500;
     private static final long RETRY_DELAY_MS = 200;
     private static final int MAX_ATTEMPTS_PER_PAGE = 3;
     private static final int SLICE_RECEIPTS = 4_000;
+
+    /** The most unprocessed pages of a store. Reading ahead keeps the round trips from adding to the processing time. */
+    private static final int MAX_QUEUED_STORE_PAGES = 8;
     /** Scans run beside payouts, whose acknowledgements wait for each slice. */
     private static final int SCAN_SLICE_RECEIPTS = 500;
 
     private final ShardContext context;
-    private final AdaptiveTimeout providerTimeout = new AdaptiveTimeout(PROVIDER_TIMEOUT_MS);
+    private final AdaptiveTimeout providerTimeout = new AdaptiveTimeout(Recovery.PROVIDER_TIMEOUT_MS);
     private final Scope scope;
     private final CommitLog commitLog;
     private final Predicate<String> isPulling;
@@ -50,37 +52,17 @@ final class ReceiptReader {
         this.isPulling = isPulling;
     }
 
-    /** Returns the read of a gateway's receipts for the batches after {@code afterPosition}. */
-    static ReceiptRead createStoreRead(long afterPosition, boolean includeBodies) {
-        return ReceiptRead.newBuilder()
-                .setStoredAfterPosition(afterPosition)
-                .setIncludeBodies(includeBodies)
-                .build();
-    }
-
-    /** Runs {@code callback} once all that the receipts so far have proven is applied. */
-    void awaitResults(Runnable callback) {
-        commitLog.awaitApplied(appendedPosition, callback);
-    }
-
-    /** Hands the receipts of {@code pages} to {@code onPage}, and runs {@code onDone} when there is room for more. */
-    void processPages(List<ReceiptPage> pages, Consumer<List<Receipt>> onPage, Runnable onDone) {
-        if (pages.isEmpty()) {
-            onDone.run();
-            return;
-        }
+    /** Hands the receipts of {@code page} to {@code onPage}, and runs {@code onDone} when there is room for more. */
+    private void processPage(ReceiptPage page, Consumer<List<Receipt>> onPage, Runnable onDone) {
         long previousPosition = appendedPosition;
         List<Receipt> receipts = new ArrayList<>();
-        Runnable parse = () -> receipts.addAll(ReceiptPages.readReceipts(pages.getFirst()));
+        Runnable parse = () -> receipts.addAll(ReceiptPages.readReceipts(page));
         // One page may be uncommitted while the next is processed.
-        Runnable next = () -> commitLog.awaitApplied(
-                previousPosition, () -> processPages(pages.subList(1, pages.size()), onPage, onDone));
+        Runnable next = () -> commitLog.awaitApplied(previousPosition, onDone);
         context.environment()
                 .loop()
                 .executeBlocking(
-                        parse,
-                        scope.guard(
-                                () -> processSlices(receipts, pages.getFirst().hasLogCursor(), 0, onPage, next)));
+                        parse, scope.guard(() -> processSlices(receipts, page.hasLogCursor(), 0, onPage, next)));
     }
 
     private void processSlices(
@@ -149,6 +131,12 @@ final class ReceiptReader {
         private final BiConsumer<ReceiptPage, Runnable> onPageEnd;
         private final Consumer<Boolean> onFinished;
 
+        /** The first is being processed. */
+        private final Deque<ReceiptPage> queuedPages = new ArrayDeque<>();
+
+        /** The next request, or the end of the transfer, which waits for the queue. */
+        private @Nullable Runnable deferredAction;
+
         Transfer(
                 Supplier<String> gatewaySelector,
                 Consumer<List<Receipt>> onPage,
@@ -164,7 +152,7 @@ final class ReceiptReader {
         void requestPage(ReceiptRead read, int attempt) {
             String gateway = gatewaySelector.get();
             boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
-            long timeoutMs = read.hasStoredAfterPosition() ? STORE_TIMEOUT_MS : providerTimeout.getTimeoutMs();
+            long timeoutMs = read.hasStoredAfterPosition() ? Recovery.STORE_TIMEOUT_MS : providerTimeout.getTimeoutMs();
             long sentAtMs = context.getMonotonicMs();
             Scope exchange = context.createScope();
             Runnable onFailed = scope.guard(() -> {
@@ -174,7 +162,7 @@ final class ReceiptReader {
             exchange.request(
                     gateway,
                     context.createMessage().setReceiptRead(read),
-                    isKnownAlive ? timeoutMs : SILENT_GATEWAY_TIMEOUT_MS,
+                    isKnownAlive ? timeoutMs : Recovery.SILENT_GATEWAY_TIMEOUT_MS,
                     reply -> {
                         exchange.close();
                         scope.guard(() -> receivePage(read, reply.getReceiptPage(), attempt))
@@ -205,16 +193,48 @@ final class ReceiptReader {
                 scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
                 return;
             }
-            Runnable next = () -> {
-                if (page.getNextCursor().isEmpty()) {
-                    commitLog.awaitApplied(
-                            read.hasStoredAfterPosition() ? appendedPosition : commitLog.getEndPosition(),
-                            () -> onFinished.accept(true));
-                } else {
-                    requestPage(read.toBuilder().setCursor(page.getNextCursor()).build(), 1);
-                }
-            };
-            processPages(List.of(page), onPage, () -> onPageEnd.accept(page, next));
+            queuedPages.addLast(page);
+            if (queuedPages.size() == 1) {
+                processFirstPage();
+            }
+            boolean isStoreRead = read.hasStoredAfterPosition();
+            if (page.getNextCursor().isEmpty()) {
+                awaitQueueBelow(
+                        1,
+                        () -> commitLog.awaitApplied(
+                                isStoreRead ? appendedPosition : commitLog.getEndPosition(),
+                                () -> onFinished.accept(true)));
+            } else {
+                awaitQueueBelow(
+                        isStoreRead ? MAX_QUEUED_STORE_PAGES : 1,
+                        () -> requestPage(
+                                read.toBuilder().setCursor(page.getNextCursor()).build(), 1));
+            }
+        }
+
+        private void awaitQueueBelow(int pageCount, Runnable action) {
+            if (queuedPages.size() < pageCount) {
+                deferredAction = null;
+                action.run();
+            } else {
+                deferredAction = () -> awaitQueueBelow(pageCount, action);
+            }
+        }
+
+        private void processFirstPage() {
+            ReceiptPage page = queuedPages.getFirst();
+            processPage(
+                    page,
+                    onPage,
+                    () -> onPageEnd.accept(page, () -> {
+                        queuedPages.removeFirst();
+                        if (!queuedPages.isEmpty()) {
+                            processFirstPage();
+                        }
+                        if (deferredAction != null) {
+                            deferredAction.run();
+                        }
+                    }));
         }
 
         private void retryPage(String gateway, ReceiptRead read, int attempt) {
@@ -223,7 +243,7 @@ final class ReceiptReader {
             if (attempt < MAX_ATTEMPTS_PER_PAGE && (!isStoreRead || isPulling.test(gateway))) {
                 requestPage(read, attempt + 1);
             } else {
-                onFinished.accept(false);
+                awaitQueueBelow(1, () -> onFinished.accept(false));
             }
         }
     }

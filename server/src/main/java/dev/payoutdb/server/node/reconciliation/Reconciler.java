@@ -6,7 +6,11 @@ import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.outbox.GatewayFence;
+import dev.payoutdb.server.node.shard.Recovery;
+import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
@@ -23,22 +27,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes every open ledger, also those of earlier epochs. After the gateways are fenced, it reads the original
- * bodies and the gateways' receipts in parallel, reconstructs from receipts what is still unresolved, asks the provider
- * about the rest, commits the result, and signs off if the policy allows.
+ * Completes every open ledger, also those of earlier epochs, by running the phases of {@link Recovery} from the fence on. It
+ * signs off when the policy allows, and starts the checks of receipts that go on in the background.
  */
 public final class Reconciler implements StateListener {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
-    /** How long after the promotion unresolved entries wait for further sources to show themselves. */
-    private static final long SOURCE_WAIT_MS = 700;
-
     private static final long SIGN_OFF_CHECK_INTERVAL_MS = 500;
-
-    private static final long OLDER_SEARCH_TIMEOUT_MS = 2_000;
 
     private final ShardContext context;
     private final Scope scope;
+    private final Recovery recovery;
     private final CommitLog commitLog;
     private final BodyRecovery bodyRecovery;
     private final ShardState state;
@@ -55,31 +54,27 @@ public final class Reconciler implements StateListener {
     private final Set<Long> appendedSignOffs = new HashSet<>();
     private List<String> bodySources = List.of();
     private Runnable onResultAppended = () -> {};
-    private long startedAtMs;
-    private long fencedPosition;
-    private boolean fenced;
-    private boolean bodiesSearched;
-    private boolean storesRead;
-    private boolean reconstructing;
 
     public Reconciler(
             ShardContext context,
             Scope scope,
+            Recovery recovery,
             CommitLog commitLog,
             PayoutAppender appender,
             BodyRecovery bodyRecovery,
-            SourcePrefetch prefetch,
+            SettledBatches settledBatches,
             Predicate<String> isGatewayPulling,
             BooleanSupplier isConfigurationCurrent) {
         this.context = context;
         this.scope = scope;
+        this.recovery = recovery;
         this.commitLog = commitLog;
         this.bodyRecovery = bodyRecovery;
         state = context.getState();
         ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
         restoreDetector = new RestoreDetector(state, commitLog);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
-        stores = new StoreCrossCheck(context, reader, verifier, prefetch, isGatewayPulling);
+        stores = new StoreCrossCheck(context, scope, reader, verifier, settledBatches, isGatewayPulling);
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
                 new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
@@ -95,8 +90,13 @@ public final class Reconciler implements StateListener {
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
     }
 
+    /** Requests what the cross-check of the gap after {@code replayPosition} needs, while that gap is still being applied. */
+    public void requestDigests(long replayPosition) {
+        stores.requestDigests(replayPosition);
+    }
+
     /**
-     * Starts the cross-check.
+     * Starts the background work. {@link #reconcileLedgers} follows once the gateways are fenced.
      *
      * @param bodySources all the processes that may have bodies
      * @param onResultAppended runs when the result, with the sign-off if that is automatic, is about to be committed
@@ -104,19 +104,8 @@ public final class Reconciler implements StateListener {
     public void start(List<String> bodySources, Runnable onResultAppended) {
         this.onResultAppended = onResultAppended;
         this.bodySources = bodySources;
-        startedAtMs = context.getMonotonicMs();
         context.listen(scope, this);
-        stores.start(getUnreconciled(), () -> {
-            storesRead = true;
-            reconstructIfReady();
-        });
-        bodyRecovery.start(this::onBodySourcesRead);
-        // The searches for older, reconciled ledgers go on, and must not hold back a result that needs no body.
-        scope.repeat(OLDER_SEARCH_TIMEOUT_MS, () -> {
-            if (!bodiesSearched && countUnresolved() == 0) {
-                onBodySourcesRead();
-            }
-        });
+        bodyRecovery.start(bodySources);
         lookups.start();
         scope.repeat(SIGN_OFF_CHECK_INTERVAL_MS, this::onApplied);
         forcedRecovery.start();
@@ -132,60 +121,63 @@ public final class Reconciler implements StateListener {
         notices.receiveNotice(peer, request);
     }
 
-    /** Reports the promotion, now that no batch of an older epoch can begin to be written. */
-    public void onGatewaysFenced() {
-        fenced = true;
+    /** Reports the promotion, now that no batch of an older epoch can begin to be written, and runs the remaining phases. */
+    public void reconcileLedgers(GatewayFence.Result fence) {
         state.getLedgers().getOpen().stream()
                 .filter(ledger -> !ledger.isPromoted())
                 .forEach(ledger -> commitLog.append(createStep(ledger, Step.PROMOTED, LedgerUpdate.newBuilder())));
-        fencedPosition = commitLog.getEndPosition();
-        reconstructIfReady();
+        long fencedPosition = commitLog.getEndPosition();
+        recoverBodies(() -> crossCheckStores(fence, fencedPosition, () -> queryProvider(this::commitResult)));
     }
 
-    private void onBodySourcesRead() {
-        if (!bodiesSearched && (countUnresolved() == 0 || context.getMonotonicMs() - startedAtMs >= SOURCE_WAIT_MS)) {
-            bodiesSearched = true;
-            reconstructIfReady();
+    private void recoverBodies(Runnable nextPhase) {
+        recovery.transitionTo(Phase.RECOVERING_BODIES);
+        long discoveredAtMs = Math.max(
+                recovery.getSealedAtMs() + Recovery.WITNESS_DISCOVERY_TIMEOUT_MS,
+                recovery.getStartTimeMs(Phase.FENCING) + Recovery.FOLLOWER_DISCOVERY_TIMEOUT_MS);
+        Cancellable lastAttempt = scope.schedule(
+                Math.max(0, discoveredAtMs - context.getMonotonicMs()), () -> bodyRecovery.awaitSearches(nextPhase));
+        bodyRecovery.awaitSearches(() -> {
+            if (countUnresolved() == 0) {
+                lastAttempt.cancel();
+                nextPhase.run();
+            }
+        });
+    }
+
+    private void crossCheckStores(GatewayFence.Result fence, long fencedPosition, Runnable nextPhase) {
+        recovery.transitionTo(Phase.CROSS_CHECKING);
+        Runnable checkGaps = () -> stores.checkGaps(getUnreconciled(), fence, results -> {
+            results.forEach(this::recordSource);
+            nextPhase.run();
+        });
+        // The fence's outcomes must be applied first only if they can change what is uncertain or can be reconstructed.
+        if (fence.mayLeaveUncertain() || state.getHeader().getUncertainCount() > 0) {
+            commitLog.awaitAllApplied(checkGaps);
+        } else if (countUnresolved() > 0) {
+            commitLog.awaitApplied(fencedPosition, checkGaps);
+        } else {
+            checkGaps.run();
         }
     }
 
-    private List<Ledger> getUnreconciled() {
-        return state.getLedgers().getOpen().stream()
-                .filter(ledger -> !ledger.isReconciled())
-                .toList();
-    }
-
-    private long countUnresolved() {
-        return getUnreconciled().stream().mapToLong(Ledger::countUnresolved).sum();
-    }
-
-    private void reconstructIfReady() {
-        if (reconstructing || !fenced || !bodiesSearched || !storesRead) {
-            return;
-        }
-        reconstructing = true;
-        // The gateways' latest reports may settle what is uncertain, and spare a lookup.
-        commitLog.awaitApplied(
-                state.getHeader().getUncertainCount() > 0 ? commitLog.getEndPosition() : fencedPosition,
-                () -> stores.reconstruct(getUnreconciled(), this::queryProvider));
-    }
-
-    private void queryProvider() {
+    private void queryProvider(Runnable nextPhase) {
+        recovery.transitionTo(Phase.QUERYING_PROVIDER);
         boolean needsProviderLookup = state.getHeader().getUncertainCount() > 0
                 || getUnreconciled().stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0);
         if (!needsProviderLookup) {
-            commitResult();
+            nextPhase.run();
             return;
         }
         lookups.runPass(isComplete -> {
-            (isComplete ? checkedSources : unreachableSources).add(ReceiptVerifier.PROVIDER_SOURCE);
-            commitResult();
+            recordSource(ReceiptVerifier.PROVIDER_SOURCE, isComplete);
+            nextPhase.run();
         });
     }
 
     private void commitResult() {
+        recovery.transitionTo(Phase.COMMITTING_RESULT);
         checkedSources.addAll(bodyRecovery.getReadSources());
-        stores.getResults().forEach((gateway, isRead) -> (isRead ? checkedSources : unreachableSources).add(gateway));
         if (countUnresolved() > 0) {
             bodySources.stream()
                     .filter(source -> !checkedSources.contains(source))
@@ -205,7 +197,22 @@ public final class Reconciler implements StateListener {
             // Applying it checks the blockers, so the sign-off can share the result's commit.
             appendSignOffIfAutomatic(ledger);
         }
+        commitLog.awaitAllApplied(() -> recovery.transitionTo(Phase.FINISHED));
         onResultAppended.run();
+    }
+
+    private void recordSource(String source, boolean isChecked) {
+        (isChecked ? checkedSources : unreachableSources).add(source);
+    }
+
+    private List<Ledger> getUnreconciled() {
+        return state.getLedgers().getOpen().stream()
+                .filter(ledger -> !ledger.isReconciled())
+                .toList();
+    }
+
+    private long countUnresolved() {
+        return getUnreconciled().stream().mapToLong(Ledger::countUnresolved).sum();
     }
 
     /** Returns whether every ledger is signed off once the records appended so far are applied. */

@@ -1,143 +1,221 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import com.google.protobuf.ByteString;
-import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.BatchDigest;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.node.outbox.GatewayFence;
+import dev.payoutdb.server.node.reconciliation.SettledBatches.SettledBatch;
+import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Verifies the gateways' stored receipts for the gap's batches, including those of payouts that the standby did receive. */
+/**
+ * Compares the gap's batches with the bank's receipts in the gateways' stores. One digest for each batch suffices while all are
+ * equal. After any difference, and for missing bodies, it reads and verifies every receipt of that gateway.
+ */
 final class StoreCrossCheck {
-    private final ShardContext context;
+    private static final Logger LOG = LoggerFactory.getLogger(StoreCrossCheck.class);
 
+    private final ShardContext context;
+    private final Scope scope;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
-    private final SourcePrefetch prefetch;
+    private final SettledBatches settledBatches;
     private final Predicate<String> isGatewayPulling;
-
-    /** By gateway: whether its store was read to its end. */
-    private final Map<String, Boolean> results = new TreeMap<>();
-
-    /** The position before the oldest batch that was open at the promotion. Its request may have ended after the prefetch. */
-    private OptionalLong beforeOpenBatches = OptionalLong.empty();
+    private final Map<String, ReceiptPage> digestPages = new HashMap<>();
+    private OptionalLong digestsAfterPosition = OptionalLong.empty();
+    private long digestsRequestedAtMs;
+    private Consumer<String> onDigestPage = _ -> {};
 
     StoreCrossCheck(
             ShardContext context,
+            Scope scope,
             ReceiptReader reader,
             ReceiptVerifier verifier,
-            SourcePrefetch prefetch,
+            SettledBatches settledBatches,
             Predicate<String> isGatewayPulling) {
         this.context = context;
-
+        this.scope = scope;
         this.reader = reader;
         this.verifier = verifier;
-        this.prefetch = prefetch;
+        this.settledBatches = settledBatches;
         this.isGatewayPulling = isGatewayPulling;
     }
 
-    Map<String, Boolean> getResults() {
-        return results;
-    }
-
-    /** Reads the receipts without their bodies, unless the prefetch has them with bodies for {@link #reconstruct}. */
-    void start(List<Ledger> ledgers, Runnable onRead) {
-        beforeOpenBatches = context.getState().getOpenBatches().keySet().stream()
-                .mapToLong(position -> position - 1)
-                .min();
-        if (ledgers.size() > 1) {
-            // The prefetch covers only the newest ledger's range.
-            prefetch.cancel();
-        }
-        if (prefetch.hasReceiptBodies()) {
-            onRead.run();
-        } else {
-            readStores(ledgers, false, onRead);
-        }
-    }
-
-    /** Reads the receipts with their bodies, if an entry needs one or they have not been read at all. */
-    void reconstruct(List<Ledger> ledgers, Runnable onRead) {
-        if (prefetch.hasReceiptBodies() || ledgers.stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0)) {
-            readStores(ledgers, true, onRead);
-        } else {
-            onRead.run();
+    /** Asks each gateway for the digests of its batches after {@code replayPosition}. That needs no applied state. */
+    void requestDigests(long replayPosition) {
+        digestsAfterPosition = OptionalLong.of(replayPosition);
+        digestsRequestedAtMs = context.getMonotonicMs();
+        settledBatches.retainAfter(replayPosition);
+        scope.onClose(settledBatches::endRetention);
+        ReceiptRead read = ReceiptRead.newBuilder()
+                .setStoredAfterPosition(replayPosition)
+                .setDigestsOnly(true)
+                .build();
+        for (String gateway : context.getProcessNames(ProcessKind.GATEWAY)) {
+            scope.request(
+                    gateway,
+                    context.createMessage().setReceiptRead(read),
+                    Recovery.STORE_TIMEOUT_MS,
+                    reply -> {
+                        digestPages.put(gateway, reply.getReceiptPage());
+                        onDigestPage.accept(gateway);
+                    },
+                    () -> {});
         }
     }
 
-    private void readStores(List<Ledger> ledgers, boolean includeBodies, Runnable onRead) {
+    /** Checks the gaps of {@code ledgers}. {@code onFinished} learns, by gateway, whether its whole store was compared. */
+    void checkGaps(List<Ledger> ledgers, GatewayFence.Result fence, Consumer<Map<String, Boolean>> onFinished) {
+        Consumer<Map<String, Boolean>> finishCheck = results -> {
+            settledBatches.endRetention();
+            digestPages.clear();
+            onFinished.accept(results);
+        };
         OptionalLong afterPosition = ledgers.stream()
                 .filter(ledger -> ledger.getStart().getReplayPosition() < ledger.getEndPosition())
                 .mapToLong(ledger -> ledger.getStart().getReplayPosition())
                 .min();
-        Set<String> remaining =
-                new TreeSet<>(afterPosition.isPresent() ? context.getProcessNames(ProcessKind.GATEWAY) : List.of());
-        remaining.removeIf(gateway -> !results.getOrDefault(gateway, true));
-        if (remaining.isEmpty()) {
-            prefetch.cancel();
-            onRead.run();
+        List<String> gateways = context.getProcessNames(ProcessKind.GATEWAY);
+        if (afterPosition.isEmpty() || gateways.isEmpty()) {
+            finishCheck.accept(Map.of());
             return;
         }
-        ReceiptRead read = ReceiptReader.createStoreRead(afterPosition.orElseThrow(), includeBodies);
-        for (String gateway : List.copyOf(remaining)) {
-            readStore(gateway, read, isComplete -> {
-                results.put(gateway, isComplete);
-                remaining.remove(gateway);
-                if (remaining.isEmpty()) {
-                    onRead.run();
-                }
-            });
-        }
+        Comparison comparison = new Comparison(ledgers, afterPosition.getAsLong(), fence, gateways, finishCheck);
+        onDigestPage = comparison::compareGateway;
+        gateways.forEach(comparison::compareGateway);
     }
 
-    private void readStore(String gateway, ReceiptRead read, Consumer<Boolean> onFinished) {
-        Consumer<List<Receipt>> verify = receipts -> verifier.verify(receipts, gateway);
-        Optional<List<ReceiptPage>> prefetched = prefetch.takeReceipts(gateway);
-        List<ReceiptPage> pages = prefetched.orElse(List.of());
-        if (pages.isEmpty()) {
-            // With bodies, this read follows the wait for sources, in which a live gateway would have shown itself.
-            if (prefetched.isPresent() && read.getIncludeBodies() && !isGatewayPulling.test(gateway)) {
-                onFinished.accept(false);
+    private final class Comparison {
+        private final long afterPosition;
+        private final GatewayFence.Result fence;
+        private final int gatewayCount;
+        private final Consumer<Map<String, Boolean>> onFinished;
+        private final boolean needsBodies;
+
+        /** False if batches may be missing from the log or from {@link SettledBatches}. */
+        private final boolean areDigestsUsable;
+
+        /** By gateway that got a batch of the gap: the digests of those that the fence has not compared by key. */
+        private final Map<String, List<BatchDigest>> expectedDigests = new HashMap<>();
+
+        private final Set<String> undecidedGateways;
+        private final Map<String, Boolean> results = new TreeMap<>();
+
+        Comparison(
+                List<Ledger> ledgers,
+                long afterPosition,
+                GatewayFence.Result fence,
+                List<String> gateways,
+                Consumer<Map<String, Boolean>> onFinished) {
+            this.afterPosition = afterPosition;
+            this.fence = fence;
+            this.onFinished = onFinished;
+            gatewayCount = gateways.size();
+            undecidedGateways = new HashSet<>(gateways);
+            needsBodies = ledgers.stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0);
+            Optional<NavigableMap<Long, SettledBatch>> batches = settledBatches.findAfter(afterPosition);
+            areDigestsUsable = batches.isPresent()
+                    && digestsAfterPosition.equals(OptionalLong.of(afterPosition))
+                    && ledgers.stream().noneMatch(ledger -> ledger.isForced() || ledger.hasOpenAssumption());
+            batches.ifPresent(found -> found.forEach(this::addExpectedDigest));
+            context.getState()
+                    .getOpenBatches()
+                    .tailMap(afterPosition, false)
+                    .values()
+                    .forEach(open -> expectedDigests.putIfAbsent(open.getBatch().getGateway(), List.of()));
+        }
+
+        private void addExpectedDigest(long position, SettledBatch batch) {
+            List<BatchDigest> digests = expectedDigests.computeIfAbsent(batch.gateway(), _ -> new ArrayList<>());
+            if (batch.digest().isPresent() && !fence.matchedPositions().contains(position)) {
+                digests.add(BatchDigest.newBuilder()
+                        .setBatchPosition(position)
+                        .setDigest(batch.digest().getAsLong())
+                        .build());
+            }
+        }
+
+        void compareGateway(String gateway) {
+            if (!undecidedGateways.remove(gateway)) {
+                return;
+            }
+            boolean hasBatches = expectedDigests.containsKey(gateway);
+            ReceiptPage page = digestPages.get(gateway);
+            if (!areDigestsUsable
+                    || (needsBodies && hasBatches)
+                    || fence.mismatchedGateways().contains(gateway)) {
+                verifyReceipts(gateway);
+            } else if (page == null) {
+                awaitDigests(gateway, hasBatches);
+            } else if (matchesExpectedDigests(gateway, page)) {
+                recordResult(gateway, true);
             } else {
-                reader.readStore(gateway, read, verify, onFinished);
+                LOG.warn(
+                        "The receipt digests of gateway={} differ after position={}. Comparing every receipt.",
+                        gateway,
+                        afterPosition);
+                verifyReceipts(gateway);
             }
-            return;
         }
-        // The rest is in transit while the prefetched pages are verified.
-        List<Boolean> parts = new ArrayList<>(2);
-        Consumer<Boolean> onPartFinished = isComplete -> {
-            parts.add(isComplete);
-            if (parts.size() == 2) {
-                reader.awaitResults(() -> onFinished.accept(!parts.contains(false)));
-            }
-        };
-        findRemainingRead(read, pages.getLast().getNextCursor())
-                .ifPresentOrElse(
-                        remaining -> reader.readStore(gateway, remaining, verify, onPartFinished),
-                        () -> onPartFinished.accept(true));
-        reader.processPages(pages, verify, () -> onPartFinished.accept(true));
-    }
 
-    /** Returns what {@code read} has beyond a prefetch that ended with {@code cursor}. */
-    private Optional<ReceiptRead> findRemainingRead(ReceiptRead read, ByteString cursor) {
-        if (!cursor.isEmpty()) {
-            return Optional.of(read.toBuilder().setCursor(cursor).build());
+        private void awaitDigests(String gateway, boolean hasBatches) {
+            boolean isAnswerExpected = hasBatches && isGatewayPulling.test(gateway);
+            long shortTimeoutMs = hasBatches ? Recovery.SILENT_GATEWAY_TIMEOUT_MS : Recovery.UNUSED_GATEWAY_TIMEOUT_MS;
+            long remainingMs = digestsRequestedAtMs
+                    + (isAnswerExpected ? Recovery.STORE_TIMEOUT_MS : shortTimeoutMs)
+                    - context.getMonotonicMs();
+            if (remainingMs > 0) {
+                undecidedGateways.add(gateway);
+                scope.schedule(remainingMs, () -> compareGateway(gateway));
+            } else if (isAnswerExpected) {
+                verifyReceipts(gateway);
+            } else {
+                recordResult(gateway, false);
+            }
         }
-        return beforeOpenBatches.stream()
-                .mapToObj(position -> read.toBuilder()
-                        .setStoredAfterPosition(Math.max(read.getStoredAfterPosition(), position))
-                        .build())
-                .findFirst();
+
+        private boolean matchesExpectedDigests(String gateway, ReceiptPage page) {
+            List<BatchDigest> actualDigests = new ArrayList<>(page.getBatchDigestsList());
+            actualDigests.removeIf(digest -> fence.matchedPositions().contains(digest.getBatchPosition()));
+            return !page.getFailed()
+                    && page.getNextCursor().isEmpty()
+                    && actualDigests.equals(expectedDigests.getOrDefault(gateway, List.of()));
+        }
+
+        private void verifyReceipts(String gateway) {
+            ReceiptRead read = ReceiptRead.newBuilder()
+                    .setStoredAfterPosition(afterPosition)
+                    .setIncludeBodies(needsBodies)
+                    .build();
+            reader.readStore(
+                    gateway,
+                    read,
+                    receipts -> verifier.verify(receipts, gateway),
+                    isComplete -> recordResult(gateway, isComplete));
+        }
+
+        private void recordResult(String gateway, boolean isComplete) {
+            results.put(gateway, isComplete);
+            if (results.size() == gatewayCount) {
+                onFinished.accept(results);
+            }
+        }
     }
 }

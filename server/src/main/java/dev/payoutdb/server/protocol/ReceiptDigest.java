@@ -1,0 +1,53 @@
+package dev.payoutdb.server.protocol;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.Receipt;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The digest of one batch's receipts, in order. A gateway computes it from what the bank returned, and a node from its payouts,
+ * so the two are equal only if the bank received each payment as it was committed. It is never stored.
+ */
+public final class ReceiptDigest {
+    /** A range with more batches than this is compared receipt by receipt. */
+    public static final int MAX_BATCH_COUNT = 100_000;
+
+    private final Hasher hasher = Hashing.murmur3_128().newHasher();
+
+    /** Adds what the bank says it received. A return, an invalid receipt and one without a payment hash match no payout. */
+    public void addReceipt(Receipt receipt) {
+        boolean isValidArrival = receipt.getInvalidReason().isEmpty()
+                && receipt.getReturnedReceiptId().isEmpty()
+                && !receipt.getPaymentHash().isEmpty();
+        addFields(
+                receipt.getIdempotencyKey(),
+                receipt.getReceiptId(),
+                receipt.getPaymentHash(),
+                receipt.getDeclined(),
+                isValidArrival);
+    }
+
+    /** Adds the receipt that the bank must have for {@code evidence}. */
+    public void addPayout(PayoutEvidence evidence, String receiptId, boolean isDeclined) {
+        addFields(evidence.getIdempotencyKey(), receiptId, evidence.getPaymentHash(), isDeclined, true);
+    }
+
+    private void addFields(
+            String key, String receiptId, ByteString paymentHash, boolean isDeclined, boolean isValidArrival) {
+        hasher.putInt(key.length())
+                .putInt(receiptId.length())
+                .putBytes(key.getBytes(StandardCharsets.UTF_8))
+                .putBytes(receiptId.getBytes(StandardCharsets.UTF_8))
+                .putBytes(paymentHash.toByteArray())
+                .putBoolean(isDeclined)
+                .putBoolean(isValidArrival);
+    }
+
+    /** Ends the digest. */
+    public long computeValue() {
+        return hasher.hash().asLong();
+    }
+}
