@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One client request to write payouts: each key is claimed on its shard, and then its payout is written. */
 final class BatchWrite {
+    /**
+     * How long a payout waits for the claims of its account's later payouts. Those would otherwise wait for its commit, and the
+     * response waits for all of them in any case.
+     */
+    private static final long CLAIM_GATHERING_MS = 500;
+
     private final Environment environment;
     private final WriteDispatcher dispatcher;
     private final SessionToken requestToken;
@@ -33,6 +39,7 @@ final class BatchWrite {
     private final List<PendingWrite> admitted = new ArrayList<>();
     private final Map<String, WriteSequence> sequencesByAccount = new HashMap<>();
     private Cancellable timeout = () -> {};
+    private @Nullable Cancellable gatheringTimer;
     private int unfinishedCount;
     private SessionToken replyToken;
     private String servedBy = "";
@@ -60,30 +67,77 @@ final class BatchWrite {
     void start(List<PayoutSubmission> payouts, Map<Integer, RouterError> tokenErrors) {
         timeout = environment.loop().schedule(environment.getSetting(Setting.WRITE_TIMEOUT_MS), this::failUnfinished);
         ShardMap shardMap = environment.getTopology().getShardMap();
-        Map<String, WriteSequence> sequencesByKey = new LinkedHashMap<>();
+        Map<String, PendingWrite> firstWritesByKey = new HashMap<>();
         for (int index = 0; index < payouts.size(); index++) {
             PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
+            write.creationRefusal = findCreationRefusal(write.request);
             RouterError tokenError = tokenErrors.get(write.accountShard);
             if (tokenError != null) {
                 setResult(index, new Result.Failure<>(tokenError));
+            } else if (dispatcher.outages.isDown(write.accountShard)) {
+                setResult(index, createOutageRefusal(write, write.accountShard));
+            } else if (write.needsClaim() && dispatcher.outages.isDown(write.claimShard)) {
+                setResult(index, createOutageRefusal(write, write.claimShard));
             } else if (!dispatcher.admitWrite(write)) {
                 setResult(index, createRefusal(write, ErrorCode.OVERLOADED, "Too many writes are in progress."));
             } else {
                 admitted.add(write);
-                write.creationRefusal = findCreationRefusal(write.request);
-                if (write.creationRefusal == null) {
-                    sequencesByKey
-                            .computeIfAbsent(
-                                    write.request.getIdempotencyKey(), _ -> createSequence(WriteStage.CLAIM, write))
-                            .append(write);
+                PendingWrite first = firstWritesByKey.putIfAbsent(write.request.getIdempotencyKey(), write);
+                if (first != null) {
+                    first.sharesKey = true;
+                    write.sharesKey = true;
                 }
                 sequencesByAccount
                         .computeIfAbsent(write.request.getAccountId(), _ -> createSequence(WriteStage.PAYOUT, write))
                         .append(write);
             }
         }
+        if (sequencesByAccount.size() < admitted.size()) {
+            gatheringTimer = environment.loop().schedule(CLAIM_GATHERING_MS, () -> {
+                gatheringTimer = null;
+                admitted.forEach(this::resumeAccount);
+            });
+        }
+        startClaims();
+    }
+
+    private void startClaims() {
+        Map<String, WriteSequence> sequencesByKey = new LinkedHashMap<>();
+        for (PendingWrite write : admitted) {
+            if (write.needsClaim() && !dispatcher.tryDelegateClaim(write)) {
+                sequencesByKey
+                        .computeIfAbsent(
+                                write.request.getIdempotencyKey(), _ -> createSequence(WriteStage.CLAIM, write))
+                        .append(write);
+            }
+        }
         sequencesByKey.values().forEach(WriteSequence::submitRun);
-        admitted.stream().filter(write -> write.creationRefusal != null).forEach(this::resumeAccount);
+        for (PendingWrite write : admitted) {
+            if (!write.needsClaim()) {
+                resumeAccount(write);
+            }
+        }
+    }
+
+    boolean isGatheringClaims() {
+        return gatheringTimer != null;
+    }
+
+    /** Reconsiders a write whose claim has waited for a new primary. */
+    void delegateHeldClaim(PendingWrite write) {
+        if (dispatcher.tryDelegateClaim(write)) {
+            resumeAccount(write);
+        }
+    }
+
+    /** Fails {@code write}, which waits for {@code shard}, and continues with its account's later payouts. */
+    void refuseWrite(PendingWrite write, int shard) {
+        finishWrite(write, createOutageRefusal(write, shard));
+        resumeAccount(write);
+    }
+
+    private Result<WrittenPayout> createOutageRefusal(PendingWrite write, int shard) {
+        return createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, dispatcher.outages.describeOutage(shard));
     }
 
     private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
@@ -107,8 +161,14 @@ final class BatchWrite {
         return requestToken.getPoints(shard);
     }
 
-    void receiveClaimConflict(PendingWrite write) {
-        finishWrite(write, createConflict("account_id"));
+    /** A forced failover can lose the claim that won in {@code epoch}, so a claim that was delegated to a later one may succeed. */
+    void receiveClaimConflict(PendingWrite write, long epoch) {
+        if (write.needsClaim()) {
+            RouterError conflict = createConflict("account_id");
+            finishWrite(
+                    write,
+                    new Result.Failure<>(write.delegatedClaimEpoch > epoch ? conflict.withUnknownOutcome() : conflict));
+        }
     }
 
     /** Continues with the payouts of the account of {@code write}, whose claim has ended. */
@@ -128,7 +188,10 @@ final class BatchWrite {
             }
             case CONFLICT -> {
                 showPayout(write, result.getPayout(), nodeName);
-                finishWrite(write, createConflict(ConflictFields.findDifference(write.request, result.getPayout())));
+                finishWrite(
+                        write,
+                        new Result.Failure<>(
+                                createConflict(ConflictFields.findDifference(write.request, result.getPayout()))));
             }
             case STALE_CLAIM -> {
                 if (write.creationRefusal == null) {
@@ -170,7 +233,7 @@ final class BatchWrite {
 
     private void claimAgain(PendingWrite write) {
         write.claimEpoch = 0;
-        getAccountSequence(write).append(write);
+        write.delegatedClaim = null;
         WriteSequence claim = createSequence(WriteStage.CLAIM, write);
         claim.append(write);
         claim.submitRun();
@@ -184,7 +247,7 @@ final class BatchWrite {
     private void failUnfinished() {
         for (PendingWrite write : admitted) {
             if (!write.finished) {
-                int shard = write.claimEpoch == 0 ? write.claimShard : write.accountShard;
+                int shard = write.needsClaim() ? write.claimShard : write.accountShard;
                 finishWrite(
                         write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, dispatcher.describeTimeout(shard)));
             }
@@ -196,10 +259,10 @@ final class BatchWrite {
                 RouterError.createRefusal(code, message, write.sendCount > 0, environment.random()));
     }
 
-    private static Result<WrittenPayout> createConflict(String field) {
+    private static RouterError createConflict(String field) {
         String message = "The idempotency key belongs to a request with "
                 + (field.isEmpty() ? "other content." : "another " + field + ".");
-        return new Result.Failure<>(RouterError.create(ErrorCode.IDEMPOTENCY_CONFLICT, message, field));
+        return RouterError.create(ErrorCode.IDEMPOTENCY_CONFLICT, message, field);
     }
 
     private void finishWrite(PendingWrite write, Result<WrittenPayout> result) {
@@ -214,6 +277,9 @@ final class BatchWrite {
         results.set(index, result);
         if (--unfinishedCount == 0) {
             timeout.cancel();
+            if (gatheringTimer != null) {
+                gatheringTimer.cancel();
+            }
             callback.accept(new BatchResponse<>(results, replyToken, servedBy));
         }
     }

@@ -110,12 +110,12 @@ final class ControlClient {
         new Call<AdminReply>(shard, callback) {
             @Override
             void sendAttempt() {
-                NodeState primary = directory.findResponsivePrimary(shard);
-                if (primary == null) {
+                String path = directory.findPrimaryPath(shard);
+                if (path == null) {
                     scheduleAttempt(PRIMARY_RETRY_MS);
                     return;
                 }
-                send(primary.name, Envelope.newBuilder().setAdminRequest(request));
+                send(path, Envelope.newBuilder().setAdminRequest(request));
                 if (isListing(request) || request.hasPayRun()) {
                     scheduleAttempt(LISTING_RESEND_MS);
                 }

@@ -3,11 +3,15 @@ package dev.payoutdb.server.router;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PrimaryStatus;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StatusQuery;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +31,9 @@ final class NodeDirectory {
     /** The least time between two polls of a shard whose primary is in doubt. */
     private static final long REFRESH_INTERVAL_MS = 200;
 
+    /** How long writes go to a candidate although the primary still answers, as it does in a switchover. */
+    private static final long CANDIDATE_PREFERENCE_MS = 1_000;
+
     private static final class ShardEntry {
         List<NodeState> nodes = List.of();
         long epoch;
@@ -35,6 +42,12 @@ final class NodeDirectory {
         @Nullable
         NodeState primary;
 
+        /** The node that is starting the newest epoch after {@link #epoch}. */
+        @Nullable
+        NodeState candidate;
+
+        long candidateEpoch;
+        long candidateSinceMs;
         long polledAtMs;
         long nextPollAtMs;
         /** The callbacks that wait for the primary's status, by the request ID of their query. */
@@ -47,6 +60,7 @@ final class NodeDirectory {
     private final List<ShardEntry> shards = new ArrayList<>();
     private Map<String, NodeState> nodesByName = new HashMap<>();
     private Topology topology;
+    private String ownSite = "";
     private long nextRequestId;
 
     /** {@code onPrimaryChanged} receives a shard that has a new primary, or whose primary may now accept writes. */
@@ -63,7 +77,7 @@ final class NodeDirectory {
     }
 
     private void loadNodes() {
-        String site = getOwnSite();
+        ownSite = getOwnSite();
         Map<String, NodeState> previous = nodesByName;
         nodesByName = new HashMap<>();
         for (int shard = 0; shard < shards.size(); shard++) {
@@ -72,13 +86,14 @@ final class NodeDirectory {
             for (ProcessSpec process : topology.getNodes(shard)) {
                 NodeState node = previous.get(process.name());
                 if (node == null || node.shard != shard) {
-                    node = new NodeState(process, process.site().equals(site));
+                    node = new NodeState(process, process.site().equals(ownSite));
                 }
                 node.setProcess(process);
                 entry.nodes.add(node);
                 nodesByName.put(node.name, node);
             }
             entry.primary = nodesByName.get(entry.primaryName);
+            entry.candidate = entry.candidate == null ? null : nodesByName.get(entry.candidate.name);
         }
     }
 
@@ -92,6 +107,7 @@ final class NodeDirectory {
     }
 
     void start() {
+        environment.conditions().addSource(this::reportRelays);
         connectToNodes();
         for (ShardEntry entry : shards) {
             pollShard(entry);
@@ -122,8 +138,46 @@ final class NodeDirectory {
             if (nowMs >= entry.nextPollAtMs) {
                 pollShard(entry);
             }
+            probeRelays(entry, nowMs);
         }
         loop.schedule(TICK_MS, this::pollDueShards);
+    }
+
+    /** Seeks an overdue primary through every gateway. While no primary is found, it seeks the shard's other nodes too. */
+    private void probeRelays(ShardEntry entry, long nowMs) {
+        NodeState primary = entry.primary;
+        boolean lacksPrimary =
+                primary == null || primary.findPath(nowMs) == null || !primary.hasRole(NodeStatus.Role.PRIMARY);
+        for (NodeState node : entry.nodes) {
+            boolean isPrimary = node.equals(primary);
+            if ((isPrimary || lacksPrimary)
+                    && node.isOverdue(nowMs)
+                    && node.relay.tryStartProbe(nowMs, (isPrimary ? 1 : 2) * RelayRoute.PROBE_INTERVAL_MS)) {
+                for (ProcessSpec gateway : topology.getProcesses(ProcessKind.GATEWAY)) {
+                    sendStatusQuery(
+                            node.shard,
+                            RelayNetwork.createPath(gateway.name(), node.name),
+                            StatusQuery.getDefaultInstance());
+                }
+            }
+        }
+    }
+
+    private void reportRelays(Conditions.Sink sink) {
+        long nowMs = loop.monotonicMillis();
+        for (ShardEntry entry : shards) {
+            String path =
+                    entry.primary == null || !entry.primary.isSilent(nowMs) ? null : entry.primary.findRelayPath(nowMs);
+            if (path != null) {
+                sink.add(
+                        "primary_relayed",
+                        Severity.WARNING,
+                        entry.primaryName,
+                        "%s reaches this primary only through %s. Its payouts are accepted, but its reads of the shard need a current follower."
+                                .formatted(environment.processName(), RelayNetwork.getGateway(path)),
+                        "Repair the network between the router and the primary.");
+            }
+        }
     }
 
     /** Polls {@code shard} now, unless it was polled a moment ago. */
@@ -138,28 +192,29 @@ final class NodeDirectory {
         entry.polledAtMs = loop.monotonicMillis();
         entry.nextPollAtMs = entry.polledAtMs + getPollIntervalMs();
         for (NodeState node : entry.nodes) {
-            long requestId = sendStatusQuery(node, StatusQuery.getDefaultInstance());
+            long requestId = sendStatusQuery(node.shard, node.name, StatusQuery.getDefaultInstance());
             node.recordQuery(requestId, loop.nanoTime(), loop.monotonicMillis());
         }
     }
 
-    private long sendStatusQuery(NodeState node, StatusQuery query) {
+    private long sendStatusQuery(int shard, String path, StatusQuery query) {
         long requestId = nextRequestId++;
-        Envelope.Builder envelope = Envelope.newBuilder().setShard(node.shard).setRequestId(requestId);
-        environment.network().send(node.name, envelope.setStatusQuery(query).build());
+        Envelope.Builder envelope = Envelope.newBuilder().setShard(shard).setRequestId(requestId);
+        environment.network().send(path, envelope.setStatusQuery(query).build());
         return requestId;
     }
 
     /** See {@link Router#awaitPrimaryStatus}. */
     void awaitPrimaryStatus(int shard, Consumer<Optional<NodeStatus>> callback) {
-        NodeState primary = findResponsivePrimary(shard);
-        if (primary == null) {
+        NodeState primary = findPrimary(shard);
+        String path = findPrimaryPath(shard);
+        if (primary == null || path == null) {
             callback.accept(Optional.empty());
             return;
         }
         ShardEntry entry = shards.get(shard);
         long requestId = sendStatusQuery(
-                primary, StatusQuery.newBuilder().setConfirmEpoch(true).build());
+                shard, path, StatusQuery.newBuilder().setConfirmEpoch(true).build());
         entry.statusWaiters.put(requestId, callback);
         long sentAtMs = loop.monotonicMillis();
         loop.schedule(NodeState.UNREACHABLE_AFTER_MS + 1, () -> {
@@ -190,9 +245,79 @@ final class NodeDirectory {
                     status.hasPrimaryStatus() && !status.getPrimaryStatus().getUnconfirmed();
             waiter.accept(isConfirmed ? Optional.of(status) : Optional.empty());
         }
-        if (newEpoch || becamePrimary) {
+        if (updateCandidate(entry, node) || newEpoch || becamePrimary) {
             onPrimaryChanged.accept(node.shard);
         }
+    }
+
+    /** Returns whether the new status of {@code node} changes the shard's candidate. */
+    private boolean updateCandidate(ShardEntry entry, NodeState node) {
+        long epoch = node.getStatus().getCandidateEpoch();
+        if (epoch > Math.max(entry.epoch, entry.candidateEpoch)) {
+            entry.candidate = node;
+            entry.candidateEpoch = epoch;
+            entry.candidateSinceMs = loop.monotonicMillis();
+            return true;
+        }
+        boolean hasEnded = entry.candidate != null
+                && (entry.candidateEpoch <= entry.epoch
+                        || entry.candidate.getStatus().getCandidateEpoch() != entry.candidateEpoch);
+        if (hasEnded) {
+            entry.candidate = null;
+            entry.candidateEpoch = 0;
+        }
+        return hasEnded;
+    }
+
+    /** Returns the candidate or the primary of {@code shard}. If both are silent, it polls the shard and returns null. */
+    @Nullable
+    WriteTarget findWriteTarget(int shard) {
+        ShardEntry entry = shards.get(shard);
+        long nowMs = loop.monotonicMillis();
+        boolean usesCandidate = entry.candidate != null
+                && entry.candidate.isAnswering(nowMs)
+                && (nowMs - entry.candidateSinceMs < CANDIDATE_PREFERENCE_MS || findServingPrimary(shard) == null);
+        NodeState node = usesCandidate ? entry.candidate : entry.primary;
+        String path = node == null ? null : node.findPath(nowMs);
+        if (node == null || path == null) {
+            refreshShard(shard);
+            return null;
+        }
+        return new WriteTarget(
+                node,
+                path,
+                usesCandidate ? entry.candidateEpoch : entry.epoch,
+                !node.getSite().equals(ownSite));
+    }
+
+    /** Returns the path to the primary of {@code shard}. If there is none, it polls the shard and returns null. */
+    @Nullable
+    String findPrimaryPath(int shard) {
+        NodeState primary = findPrimary(shard);
+        String path = primary == null ? null : primary.findPath(loop.monotonicMillis());
+        if (path == null) {
+            refreshShard(shard);
+        }
+        return path;
+    }
+
+    private @Nullable NodeState findServingPrimary(int shard) {
+        NodeState primary = findPrimary(shard);
+        return primary != null
+                        && primary.hasRole(NodeStatus.Role.PRIMARY)
+                        && primary.isAnswering(loop.monotonicMillis())
+                ? primary
+                : null;
+    }
+
+    /** Returns whether {@code shard} has a primary that answers and commits writes. An overloaded one does. */
+    boolean isWritable(int shard) {
+        NodeState primary = findServingPrimary(shard);
+        if (primary == null) {
+            return false;
+        }
+        PrimaryStatus status = primary.getStatus().getPrimaryStatus();
+        return !status.hasWriteRefusal() || status.getWriteRefusal().getCode().equals("primary_overloaded");
     }
 
     @Nullable
@@ -216,18 +341,16 @@ final class NodeDirectory {
 
     /** Returns a sentence on why {@code shard} takes no writes, if the last statuses show a cause. */
     Optional<String> findWriteRefusal(int shard) {
-        NodeState primary = findPrimary(shard);
-        NodeReport report = primary == null ? null : primary.createReport(loop.monotonicMillis());
-        NodeStatus status = report == null || !report.reachable() ? null : report.status();
-        if (status == null || !status.hasPrimaryStatus()) {
+        NodeState primary = findServingPrimary(shard);
+        if (primary == null) {
             return Optional.of("This router reaches no primary of the shard.");
         }
-        return Optional.of(status.getPrimaryStatus())
+        return Optional.of(primary.getStatus().getPrimaryStatus())
                 .filter(PrimaryStatus::hasWriteRefusal)
                 .map(refusing -> refusing.getWriteRefusal().getMessage());
     }
 
-    /** Returns the primary of {@code shard} unless it is silent. Otherwise polls the shard, and returns null. */
+    /** Returns the primary of {@code shard} unless it is silent on the direct path. Otherwise polls the shard, and returns null. */
     @Nullable
     NodeState findResponsivePrimary(int shard) {
         NodeState primary = findPrimary(shard);

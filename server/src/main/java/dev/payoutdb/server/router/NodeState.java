@@ -15,11 +15,16 @@ final class NodeState {
     private static final long HINT_LIFETIME_MS = 400;
 
     static final long UNREACHABLE_AFTER_MS = 1_500;
+
+    /** A node that leaves a status query unanswered for this long is sought through the gateways. */
+    static final long OVERDUE_AFTER_MS = 500;
+
     private static final double REMOTE_ROUND_TRIP_MS = 50;
     private static final double MAX_ROUND_TRIP_MS = 1_000;
 
     final String name;
     final int shard;
+    final RelayRoute relay = new RelayRoute();
     final ReadThrottle throttle = new ReadThrottle();
     /** Queries sent to the node and not yet answered or given up. */
     int outstandingReadCount;
@@ -116,6 +121,37 @@ final class NodeState {
         return unansweredSinceMs.isPresent() && nowMs - unansweredSinceMs.getAsLong() > UNREACHABLE_AFTER_MS;
     }
 
+    boolean isOverdue(long nowMs) {
+        return unansweredSinceMs.isPresent() && nowMs - unansweredSinceMs.getAsLong() > OVERDUE_AFTER_MS;
+    }
+
+    /** Returns the path through a gateway, if that answers and the direct one does not. */
+    @Nullable
+    String findRelayPath(long nowMs) {
+        return isOverdue(nowMs) ? relay.findPath(nowMs) : null;
+    }
+
+    /** Returns the path for writes and operators' requests, or null if the node is silent on every path. */
+    @Nullable
+    String findPath(long nowMs) {
+        String relayPath = findRelayPath(nowMs);
+        return relayPath != null || isSilent(nowMs) ? relayPath : name;
+    }
+
+    /** Returns whether the node answers in time, directly or through a gateway. */
+    boolean isAnswering(long nowMs) {
+        return !isOverdue(nowMs) || relay.findPath(nowMs) != null;
+    }
+
+    String getSite() {
+        return process.site();
+    }
+
+    /** Returns the last status, or an empty one if there was none. */
+    NodeStatus getStatus() {
+        return status == null ? NodeStatus.getDefaultInstance() : status;
+    }
+
     boolean hasRole(NodeStatus.Role role) {
         return status != null && status.getRole() == role;
     }
@@ -141,7 +177,7 @@ final class NodeState {
         return new NodeReport(
                 process,
                 status,
-                status != null && !isSilent(nowMs),
+                status != null && (hasRole(NodeStatus.Role.PRIMARY) ? findPath(nowMs) != null : !isSilent(nowMs)),
                 status == null ? 0 : nowMs - statusAtMs,
                 roundTripMs);
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ShardMap;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,16 @@ final class PendingWrite {
     final int accountShard;
     /** The epoch that committed the key's claim, or 0 while there is none. */
     long claimEpoch;
+
+    /** Where the account's primary is asked to claim the key, or null while that is this router's task. */
+    @Nullable
+    ClaimTarget delegatedClaim;
+
+    /** The epoch in {@link #delegatedClaim}. It stays after a failure, because a copy of that message may still arrive. */
+    long delegatedClaimEpoch;
+
+    /** Another write of the request has the same key, so this router must keep their claims in order. */
+    boolean sharesKey;
     /** Why the request may not create a payout. It is then sent without a claim, so that it can only replay a stored one. */
     @Nullable
     RouterError creationRefusal;
@@ -34,5 +45,10 @@ final class PendingWrite {
         this.body = request.toByteString();
         this.claimShard = shardMap.getClaimShard(request.getIdempotencyKey());
         this.accountShard = shardMap.getAccountShard(request.getAccountId());
+    }
+
+    /** Returns whether this router has yet to claim the key. */
+    boolean needsClaim() {
+        return !finished && claimEpoch == 0 && delegatedClaim == null && creationRefusal == null;
     }
 }

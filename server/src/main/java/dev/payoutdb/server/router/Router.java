@@ -16,6 +16,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -42,8 +43,8 @@ public final class Router {
     private final ReadDispatcher reads;
     private final ControlClient control;
 
-    public Router(Environment environment) {
-        this.environment = environment;
+    public Router(Environment loopEnvironment) {
+        this.environment = loopEnvironment.withNetwork(new RelayNetwork(loopEnvironment.network()));
         this.directory = new NodeDirectory(environment, this::onPrimaryChanged);
         this.control = new ControlClient(environment, directory);
         FutureTokenCheck futureTokens = new FutureTokenCheck(directory, control);
@@ -55,11 +56,14 @@ public final class Router {
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
         directory.start();
+        writes.outages.start();
     }
 
-    private void receiveEnvelope(String peer, Envelope envelope) {
-        NodeState node = directory.findNode(peer);
-        if (node != null) {
+    private void receiveEnvelope(String path, Envelope envelope) {
+        NodeState node = directory.findNode(RelayNetwork.getPeer(path));
+        if (node != null && RelayNetwork.isRelayed(path)) {
+            node.relay.recordMessage(path, environment.loop().monotonicMillis());
+        } else if (node != null) {
             node.recordMessage();
         }
         if (envelope.hasAdminReply() || envelope.hasSnapshotPage() || envelope.hasCoordinatorReply()) {
@@ -68,9 +72,9 @@ public final class Router {
             switch (envelope.getMessageCase()) {
                 case READ_REPLY -> reads.receiveReply(node, envelope.getRequestId(), envelope.getReadReply());
                 case CLAIM_REPLY ->
-                    writes.getChannel(WriteStage.CLAIM, node.shard).receiveReply(peer, envelope);
+                    writes.getChannel(WriteStage.CLAIM, node.shard).receiveReply(path, envelope);
                 case WRITE_REPLY ->
-                    writes.getChannel(WriteStage.PAYOUT, node.shard).receiveReply(peer, envelope);
+                    writes.getChannel(WriteStage.PAYOUT, node.shard).receiveReply(path, envelope);
                 case NODE_STATUS -> directory.receiveStatus(node, envelope.getRequestId(), envelope.getNodeStatus());
                 default -> {}
             }

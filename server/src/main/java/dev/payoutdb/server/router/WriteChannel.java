@@ -9,22 +9,30 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Carries one stage's writes to one shard's primary. It batches them across client requests, pipelines the batches,
- * and resends each until a primary commits it or all its writes have timed out. Both stages are idempotent.
+ * and resends each until a primary commits it or all its writes have failed. Both stages are idempotent.
  */
 final class WriteChannel {
     private static final int BUSY_WRITES_PER_MS = 2;
     private static final int MAX_BATCH_SIZE = 1_000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_IN_FLIGHT_BATCHES = 32;
+
+    /** A round trip to another site takes ten times as long, and delegated claims make smaller batches. */
+    private static final int MAX_REMOTE_IN_FLIGHT_BATCHES = 1_024;
+
     private static final int MAX_IN_FLIGHT_WRITES = 8_000;
     private static final long TICK_MS = 50;
     private static final long FIRST_RESEND_MS = 1_000;
@@ -35,16 +43,21 @@ final class WriteChannel {
     private static final class Batch {
         final List<WriteSequence.Run> runs;
         final List<PendingWrite> writes;
-        /** The node from which a reply is expected, or empty. */
-        String target = "";
+
+        /** Built once, so that every reply to its request ID answers the same writes. */
+        final Envelope.Builder request;
+
+        /** The path on which a reply is expected, or empty. */
+        String path = "";
 
         long epoch;
         long sentAtMs;
         long resendAtMs;
 
-        Batch(List<WriteSequence.Run> runs, List<PendingWrite> writes) {
+        Batch(List<WriteSequence.Run> runs, List<PendingWrite> writes, Envelope.Builder request) {
             this.runs = runs;
             this.writes = writes;
+            this.request = request;
         }
     }
 
@@ -54,13 +67,18 @@ final class WriteChannel {
     private final int shard;
     private final WriteStage stage;
     private final SendTimer sendTimer;
-    private final ArrayDeque<WriteSequence.Run> queue = new ArrayDeque<>();
+    private final ShardOutages outages;
+
+    /** Runs by the shards of their delegated claims. A batch is from one queue, so that it waits for no other shard. */
+    private final SequencedMap<Set<Integer>, ArrayDeque<WriteSequence.Run>> queues = new LinkedHashMap<>();
+
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
     private long nextRequestId;
     private boolean tickScheduled;
 
-    WriteChannel(Environment environment, NodeDirectory directory, int shard, WriteStage stage) {
+    WriteChannel(Environment environment, NodeDirectory directory, ShardOutages outages, int shard, WriteStage stage) {
+        this.outages = outages;
         this.environment = environment;
         this.loop = environment.loop();
         this.directory = directory;
@@ -79,102 +97,134 @@ final class WriteChannel {
     }
 
     void submit(WriteSequence.Run run) {
-        queue.addLast(run);
+        queues.computeIfAbsent(run.getDelegatedShards(), _ -> new ArrayDeque<>())
+                .addLast(run);
         scheduleFlush();
         scheduleTick();
     }
 
     private void scheduleFlush() {
-        if (!queue.isEmpty()) {
+        if (!queues.isEmpty()) {
             sendTimer.scheduleSend();
         }
     }
 
     private void sendQueuedRuns() {
-        NodeState primary = directory.findResponsivePrimary(shard);
-        while (primary != null
-                && !queue.isEmpty()
-                && inFlight.size() < MAX_IN_FLIGHT_BATCHES
+        WriteTarget target = directory.findWriteTarget(shard);
+        while (target != null
+                && !queues.isEmpty()
+                && inFlight.size() < (target.remote() ? MAX_REMOTE_IN_FLIGHT_BATCHES : MAX_IN_FLIGHT_BATCHES)
                 && inFlightWriteCount < MAX_IN_FLIGHT_WRITES) {
-            Batch batch = takeBatch();
-            if (!batch.writes.isEmpty()) {
-                long requestId = nextRequestId++;
-                inFlight.put(requestId, batch);
-                inFlightWriteCount += batch.writes.size();
-                sendBatch(requestId, batch, primary, FIRST_RESEND_MS);
+            Map.Entry<Set<Integer>, ArrayDeque<WriteSequence.Run>> queue = queues.pollFirstEntry();
+            List<WriteSequence.Run> runs = takeRuns(queue.getValue());
+            if (!queue.getValue().isEmpty()) {
+                queues.put(queue.getKey(), queue.getValue());
             }
+            startBatch(runs, target);
         }
     }
 
-    /** A run's writes time out together, so a write that was reported as not committed is never taken. */
-    private Batch takeBatch() {
-        Batch batch = new Batch(new ArrayList<>(), new ArrayList<>());
+    private static List<WriteSequence.Run> takeRuns(ArrayDeque<WriteSequence.Run> queue) {
+        List<WriteSequence.Run> runs = new ArrayList<>();
+        int writeCount = 0;
         long byteCount = 0;
         while (!queue.isEmpty()
                 && byteCount < MAX_BATCH_BYTES
-                && batch.writes.size() + queue.getFirst().writes().size() <= MAX_BATCH_SIZE) {
-            WriteSequence.Run run = queue.removeFirst();
-            if (!run.isFinished()) {
-                batch.runs.add(run);
-                for (PendingWrite write : run.writes()) {
-                    batch.writes.add(write);
-                    byteCount += write.body.size();
+                && writeCount + queue.getFirst().writes().size() <= MAX_BATCH_SIZE) {
+            runs.add(queue.removeFirst());
+            for (PendingWrite write : runs.getLast().writes()) {
+                writeCount++;
+                byteCount += write.body.size();
+            }
+        }
+        return runs;
+    }
+
+    /** Leaves out the finished writes, because they may have been reported as not committed. */
+    private void startBatch(List<WriteSequence.Run> runs, WriteTarget target) {
+        List<PendingWrite> writes = new ArrayList<>(runs.size());
+        for (WriteSequence.Run run : runs) {
+            for (PendingWrite write : run.writes()) {
+                if (!stage.isDone(write)) {
+                    writes.add(write);
                 }
             }
         }
-        return batch;
+        if (writes.isEmpty()) {
+            finishRuns(runs);
+            return;
+        }
+        long requestId = nextRequestId++;
+        Batch batch = new Batch(
+                runs, writes, stage.createRequest(writes).setShard(shard).setRequestId(requestId));
+        inFlight.put(requestId, batch);
+        inFlightWriteCount += writes.size();
+        sendBatch(batch, target, FIRST_RESEND_MS);
     }
 
-    private void sendBatch(long requestId, Batch batch, NodeState primary, long resendDelayMs) {
-        batch.target = primary.name;
-        batch.epoch = directory.getEpoch(shard);
+    private static void finishRuns(List<WriteSequence.Run> runs) {
+        runs.forEach(run -> run.sequence().finishRun(run));
+    }
+
+    private void sendBatch(Batch batch, WriteTarget target, long resendDelayMs) {
+        batch.path = target.path();
+        batch.epoch = target.epoch();
         batch.sentAtMs = loop.monotonicMillis();
         batch.resendAtMs = batch.sentAtMs + resendDelayMs;
         if (stage == WriteStage.PAYOUT) {
             batch.writes.forEach(write -> write.sendCount++);
+            batch.request.getWriteRequestBuilder().setEpoch(batch.epoch);
         }
-        Envelope.Builder request = stage.createRequest(batch.writes, batch.epoch);
-        environment
-                .network()
-                .send(
-                        primary.name,
-                        request.setShard(shard).setRequestId(requestId).build());
+        environment.network().send(target.path(), batch.request.build());
+    }
+
+    private boolean isIdle() {
+        return queues.isEmpty() && inFlight.isEmpty();
     }
 
     private void scheduleTick() {
-        if (!tickScheduled && !(queue.isEmpty() && inFlight.isEmpty())) {
+        if (!tickScheduled && !isIdle()) {
             tickScheduled = true;
             loop.schedule(TICK_MS, () -> {
                 tickScheduled = false;
+                if (outages.isDown(shard)) {
+                    listOpenWrites().forEach(write -> write.owner.refuseWrite(write, shard));
+                }
                 resendBatches(false);
                 scheduleTick();
             });
         }
     }
 
+    private List<PendingWrite> listOpenWrites() {
+        return Stream.concat(
+                        inFlight.values().stream().flatMap(batch -> batch.runs.stream()),
+                        queues.values().stream().flatMap(ArrayDeque::stream))
+                .flatMap(run -> run.writes().stream())
+                .filter(write -> !stage.isDone(write))
+                .toList();
+    }
+
     void onPrimaryChanged() {
+        if (isIdle()) {
+            return;
+        }
+        if (stage == WriteStage.CLAIM) {
+            listOpenWrites().forEach(write -> write.owner.delegateHeldClaim(write));
+        }
         resendBatches(true);
     }
 
     private void resendBatches(boolean primaryChanged) {
-        while (!queue.isEmpty() && queue.getFirst().isFinished()) {
-            queue.removeFirst();
-        }
-        NodeState primary = directory.findResponsivePrimary(shard);
+        removeFinishedRuns();
+        WriteTarget target = directory.findWriteTarget(shard);
         long nowMs = loop.monotonicMillis();
-        Iterator<Map.Entry<Long, Batch>> entries = inFlight.entrySet().iterator();
-        while (entries.hasNext()) {
-            Map.Entry<Long, Batch> entry = entries.next();
-            Batch batch = entry.getValue();
-            if (batch.runs.stream().allMatch(WriteSequence.Run::isFinished)) {
-                inFlightWriteCount -= batch.writes.size();
-                entries.remove();
-            } else if (primary != null
+        for (Batch batch : inFlight.values()) {
+            if (target != null
                     && (nowMs >= batch.resendAtMs
-                            || batch.epoch != directory.getEpoch(shard)
-                            || (primaryChanged && batch.target.isEmpty()))) {
-                boolean unanswered = batch.target.equals(primary.name);
-                sendBatch(entry.getKey(), batch, primary, unanswered ? MAX_RESEND_MS : FIRST_RESEND_MS);
+                            || batch.epoch != target.epoch()
+                            || (batch.path.isEmpty() ? primaryChanged : !batch.path.equals(target.path())))) {
+                sendBatch(batch, target, batch.path.equals(target.path()) ? MAX_RESEND_MS : FIRST_RESEND_MS);
             } else if (nowMs - batch.sentAtMs > REFRESH_AFTER_MS) {
                 directory.refreshShard(shard);
             }
@@ -182,7 +232,26 @@ final class WriteChannel {
         sendQueuedRuns();
     }
 
-    void receiveReply(String peer, Envelope reply) {
+    private void removeFinishedRuns() {
+        List<WriteSequence.Run> finished = new ArrayList<>();
+        for (ArrayDeque<WriteSequence.Run> queue : queues.values()) {
+            while (!queue.isEmpty() && queue.getFirst().isFinished()) {
+                finished.add(queue.removeFirst());
+            }
+        }
+        queues.values().removeIf(ArrayDeque::isEmpty);
+        for (Iterator<Batch> batches = inFlight.values().iterator(); batches.hasNext(); ) {
+            Batch batch = batches.next();
+            if (batch.runs.stream().allMatch(WriteSequence.Run::isFinished)) {
+                inFlightWriteCount -= batch.writes.size();
+                finished.addAll(batch.runs);
+                batches.remove();
+            }
+        }
+        finishRuns(finished);
+    }
+
+    void receiveReply(String path, Envelope reply) {
         Batch batch = inFlight.get(reply.getRequestId());
         if (batch == null) {
             return;
@@ -193,11 +262,11 @@ final class WriteChannel {
         if (status == WriteStatus.COMMITTED) {
             inFlight.remove(reply.getRequestId());
             inFlightWriteCount -= batch.writes.size();
-            deliverResults(batch.writes, reply, peer);
-            batch.runs.forEach(run -> run.sequence().finishRun());
+            deliverResults(batch.writes, reply, RelayNetwork.getPeer(path));
+            finishRuns(batch.runs);
             scheduleFlush();
-        } else if (peer.equals(batch.target)) {
-            batch.target = "";
+        } else if (path.equals(batch.path)) {
+            batch.path = "";
             batch.resendAtMs = loop.monotonicMillis() + environment.random().nextLong(TICK_MS, 3 * TICK_MS);
             if (status != WriteStatus.OVERLOADED) {
                 directory.refreshShard(shard);
@@ -216,10 +285,14 @@ final class WriteChannel {
         }
         ClaimReply claims = reply.getClaimReply();
         for (int index : claims.getConflictIndexesList()) {
-            writes.get(index).owner.receiveClaimConflict(writes.get(index));
+            writes.get(index).owner.receiveClaimConflict(writes.get(index), claims.getEpoch());
         }
         // All epochs are set first, so that an account's payouts leave in one run.
-        writes.forEach(write -> write.claimEpoch = claims.getEpoch());
+        for (PendingWrite write : writes) {
+            if (write.needsClaim()) {
+                write.claimEpoch = claims.getEpoch();
+            }
+        }
         writes.forEach(write -> write.owner.resumeAccount(write));
     }
 }

@@ -1,6 +1,8 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +14,8 @@ final class WriteDispatcher {
     private static final int MAX_PENDING_COUNT_PER_SHARD = 30_000;
 
     final FutureTokenCheck futureTokens;
+    final ShardOutages outages;
+    private final Environment environment;
 
     private final List<WriteChannel> claimChannels = new ArrayList<>();
     private final List<WriteChannel> payoutChannels = new ArrayList<>();
@@ -23,10 +27,12 @@ final class WriteDispatcher {
     WriteDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
         this.futureTokens = futureTokens;
         this.directory = directory;
+        this.environment = environment;
+        outages = new ShardOutages(environment, directory);
         pendingCountByShard = new int[environment.getTopology().getShardCount()];
         for (int shard = 0; shard < pendingCountByShard.length; shard++) {
-            claimChannels.add(new WriteChannel(environment, directory, shard, WriteStage.CLAIM));
-            payoutChannels.add(new WriteChannel(environment, directory, shard, WriteStage.PAYOUT));
+            claimChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.CLAIM));
+            payoutChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.PAYOUT));
         }
     }
 
@@ -43,6 +49,33 @@ final class WriteDispatcher {
             return false;
         }
         countWrite(write, 1);
+        return true;
+    }
+
+    /** Leaves the claim of {@code write} to its account's primary, if that shares another site with the key's primary. */
+    boolean tryDelegateClaim(PendingWrite write) {
+        if (!write.needsClaim() || write.sharesKey || write.sendCount > 0) {
+            return false;
+        }
+        WriteTarget accountTarget = directory.findWriteTarget(write.accountShard);
+        if (accountTarget == null
+                || !accountTarget.remote()
+                || environment.getSetting(Setting.DELEGATED_CLAIMS_ENABLED) == 0) {
+            return false;
+        }
+        WriteTarget claimTarget = directory.findWriteTarget(write.claimShard);
+        long nowMs = environment.loop().monotonicMillis();
+        if (claimTarget == null
+                || !claimTarget.node().getSite().equals(accountTarget.node().getSite())
+                || !claimTarget.node().isAnswering(nowMs)
+                || !accountTarget.node().isAnswering(nowMs)) {
+            return false;
+        }
+        write.delegatedClaimEpoch = claimTarget.epoch();
+        write.delegatedClaim = ClaimTarget.newBuilder()
+                .setNode(claimTarget.node().name)
+                .setEpoch(claimTarget.epoch())
+                .build();
         return true;
     }
 

@@ -3,6 +3,8 @@ package dev.payoutdb.server.router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The writes of one client request whose order matters in one stage: the claims of one key, or the payouts of one
@@ -16,11 +18,23 @@ final class WriteSequence {
     record Run(WriteSequence sequence, List<PendingWrite> writes) {
         boolean isFinished() {
             for (PendingWrite write : writes) {
-                if (!write.finished) {
+                if (!sequence.channel.getStage().isDone(write)) {
                     return false;
                 }
             }
             return true;
+        }
+
+        /** Returns the shards on which the primary must claim keys before it can handle this run. */
+        Set<Integer> getDelegatedShards() {
+            Set<Integer> shards = Set.of();
+            for (PendingWrite write : writes) {
+                if (write.delegatedClaim != null) {
+                    shards = shards.isEmpty() ? new TreeSet<>() : shards;
+                    shards.add(write.claimShard);
+                }
+            }
+            return shards;
         }
     }
 
@@ -36,20 +50,30 @@ final class WriteSequence {
         waiting.addLast(write);
     }
 
-    /** Submits the writes at the front that are ready, unless a run is in flight. */
+    /** Submits the writes at the front that are ready, unless a run is in flight or the next write is about to be ready. */
     void submitRun() {
         if (runInFlight) {
             return;
         }
+        WriteStage stage = channel.getStage();
         List<PendingWrite> writes = new ArrayList<>(1);
-        while (!waiting.isEmpty() && writes.size() < MAX_RUN_SIZE) {
-            PendingWrite write = waiting.getFirst();
-            if (!write.finished) {
-                if (!channel.getStage().isReady(write)) {
-                    break;
+        int takenCount = 0;
+        for (PendingWrite write : waiting) {
+            if (writes.size() == MAX_RUN_SIZE) {
+                break;
+            }
+            if (!stage.isReady(write)) {
+                if (write.owner.isGatheringClaims()) {
+                    return;
                 }
+                break;
+            }
+            if (!stage.isDone(write)) {
                 writes.add(write);
             }
+            takenCount++;
+        }
+        for (; takenCount > 0; takenCount--) {
             waiting.removeFirst();
         }
         if (!writes.isEmpty()) {
@@ -58,7 +82,13 @@ final class WriteSequence {
         }
     }
 
-    void finishRun() {
+    /** Ends {@code run}. Its payouts that need a new claim return to the front. */
+    void finishRun(Run run) {
+        for (PendingWrite write : run.writes().reversed()) {
+            if (!channel.getStage().isReady(write)) {
+                waiting.addFirst(write);
+            }
+        }
         runInFlight = false;
         submitRun();
     }

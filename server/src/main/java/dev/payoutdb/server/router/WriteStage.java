@@ -17,10 +17,14 @@ enum WriteStage {
     }
 
     boolean isReady(PendingWrite write) {
-        return this == CLAIM || write.claimEpoch != 0 || write.creationRefusal != null;
+        return this == CLAIM || !write.needsClaim();
     }
 
-    Envelope.Builder createRequest(List<PendingWrite> writes, long epoch) {
+    boolean isDone(PendingWrite write) {
+        return this == CLAIM ? !write.needsClaim() : write.finished;
+    }
+
+    Envelope.Builder createRequest(List<PendingWrite> writes) {
         return switch (this) {
             case CLAIM -> {
                 ClaimRequest.Builder request = ClaimRequest.newBuilder();
@@ -32,7 +36,7 @@ enum WriteStage {
                 yield Envelope.newBuilder().setClaimRequest(request);
             }
             case PAYOUT -> {
-                WriteRequest.Builder request = WriteRequest.newBuilder().setEpoch(epoch);
+                WriteRequest.Builder request = WriteRequest.newBuilder();
                 for (PendingWrite write : writes) {
                     PayoutWrite.Builder payout = PayoutWrite.newBuilder()
                             .setBody(write.body)
@@ -40,6 +44,9 @@ enum WriteStage {
                             .setPayRunId(write.submission.payRunId())
                             .setSubmittedBy(write.submission.submittedBy());
                     write.owner.getTokenPoints(write.accountShard).forEach(payout::setToken);
+                    if (write.delegatedClaim != null) {
+                        payout.setDelegatedClaim(write.delegatedClaim);
+                    }
                     request.addWrites(payout);
                 }
                 yield Envelope.newBuilder().setWriteRequest(request);

@@ -39,7 +39,7 @@ final class ModelNode implements StateView, ReadHost {
     long witnessRoundTripMs = 12;
     long lookupCostNanos;
     int lookupCount;
-    /** Writes with a lower claim epoch get STALE_CLAIM. */
+    /** Writes with a lower claim epoch or a delegated claim get STALE_CLAIM. */
     long minimumClaimEpoch;
 
     private final VirtualRuntime runtime;
@@ -171,7 +171,7 @@ final class ModelNode implements StateView, ReadHost {
         for (int index = 0; canCommit() && index < request.getWritesCount(); index++) {
             PayoutWrite write = request.getWrites(index);
             reply.addResults(
-                    write.getClaimEpoch() < minimumClaimEpoch
+                    write.hasDelegatedClaim() || write.getClaimEpoch() < minimumClaimEpoch
                             ? WriteResult.newBuilder()
                                     .setOutcome(WriteResult.Outcome.STALE_CLAIM)
                                     .build()

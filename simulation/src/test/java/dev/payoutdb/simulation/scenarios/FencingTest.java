@@ -291,6 +291,10 @@ class FencingTest extends Scenario {
                 .toList();
         network.dropPackets(SimulatedCluster.matchPartition(side, followers)
                 .and(packet -> !packet.hasKind(MessageCase.ADMIN_REQUEST)));
+        network.dropPackets(packet -> packet.source().equals("router-east")
+                && followers.stream()
+                        .anyMatch(node -> node.getName()
+                                .equals(packet.envelope().getRelay().getPeer())));
     }
 
     private void assertOldPrimaryCommitsNothing() {

@@ -36,13 +36,14 @@ abstract class ForcedScenario extends Scenario {
 
     void confirmAndSignOff() {
         runUntil("the bank holds no request", bank::isSettled);
-        for (int shard : cluster.getShards()) {
-            LedgerModel ledger =
-                    cluster.getModel(shard).getLedgers().lastEntry().getValue();
-            operator.confirmFence(shard, ledger.getEpoch());
-            runUntil("nothing blocks the sign-off", ledger::isReadyForSignOff);
-            operator.signOff(shard, ledger.getEpoch());
-            runUntil("the ledger is signed off", ledger::isSignedOff);
-        }
+        cluster.getShards().forEach(this::confirmAndSignOff);
+    }
+
+    void confirmAndSignOff(int shard) {
+        LedgerModel ledger = cluster.getModel(shard).getLedgers().lastEntry().getValue();
+        operator.confirmFence(shard, ledger.getEpoch());
+        runUntil("nothing blocks the sign-off", ledger::isReadyForSignOff);
+        operator.signOff(shard, ledger.getEpoch());
+        runUntil("the ledger is signed off", ledger::isSignedOff);
     }
 }

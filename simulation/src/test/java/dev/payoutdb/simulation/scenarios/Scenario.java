@@ -18,6 +18,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Response;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.RouterError;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.audit.FinalAudit;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -28,6 +29,7 @@ import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.history.LogModel;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Scheduler;
 import dev.payoutdb.simulation.runtime.SimulatedNetwork;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.runtime.Trace;
@@ -53,6 +55,7 @@ import org.junit.jupiter.api.AfterEach;
  */
 abstract class Scenario {
     static final long TIMEOUT_MS = 30_000;
+    private static final long RETRY_INTERVAL_MS = 100;
     /** Long enough for every follower to have stood for promotion, if it were going to. */
     static final long OBSERVATION_MS = 8_000;
 
@@ -85,6 +88,7 @@ abstract class Scenario {
 
     /** Creates a cluster whose processes have not started yet. */
     void createCluster(long seed, ClusterConfig config) {
+        config.set(Setting.DELEGATED_CLAIMS_ENABLED, delegatesClaims() ? 1 : 0);
         Trace.Level level = Trace.Level.valueOf(System.getProperty("simulation.trace", "OFF"));
         cluster = new SimulatedCluster(World.create(seed, level, System.out::println), config);
         network = cluster.getNetwork();
@@ -95,6 +99,11 @@ abstract class Scenario {
         standby = getMachine("node-0-1");
         eastReplica = getMachine("node-0-2");
         westReplica = getMachine("node-0-4");
+    }
+
+    /** Most scripts place a fault between a claim and its payout, or count their chunks, so their routers send both. */
+    boolean delegatesClaims() {
+        return false;
     }
 
     @AfterEach
@@ -253,7 +262,22 @@ abstract class Scenario {
         return results;
     }
 
+    /** Writes {@code request}. While its shard's writes are refused at once, it tries again until the write timeout. */
     Result<WrittenPayout> tryWrite(Session session, PayoutRequest request) {
+        Scheduler scheduler = cluster.getWorld().scheduler();
+        long deadlineMs = scheduler.getNowMs() + cluster.getTopology().getSetting(Setting.WRITE_TIMEOUT_MS);
+        Result<WrittenPayout> result = tryWriteOnce(session, request);
+        while (result instanceof Result.Failure<WrittenPayout>(RouterError error)
+                && error.code() == ErrorCode.SHARD_UNAVAILABLE
+                && !error.outcomeUnknown()
+                && scheduler.getNowMs() + RETRY_INTERVAL_MS < deadlineMs) {
+            cluster.runFor(RETRY_INTERVAL_MS);
+            result = tryWriteOnce(session, request);
+        }
+        return result;
+    }
+
+    Result<WrittenPayout> tryWriteOnce(Session session, PayoutRequest request) {
         List<Result<WrittenPayout>> results = sendWrite(session, request);
         runUntil("the write is answered", () -> !results.isEmpty());
         return results.getFirst();
