@@ -2,7 +2,7 @@ package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.node.Node;
-import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateCaches;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.util.List;
@@ -12,7 +12,7 @@ final class NodeService implements Service {
     private final LoopRuntime runtime;
     private final OpenNode opened;
 
-    private record OpenNode(OpenLog log, RocksKeyValueStore state, Node node) {}
+    private record OpenNode(OpenLog log, KeyValueStore state, StoreCheck stateCheck, Node node) {}
 
     NodeService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
@@ -22,10 +22,11 @@ final class NodeService implements Service {
 
     private static OpenNode openNode(DataDirectory directory, Environment environment) {
         OpenLog log = OpenLog.open(directory, environment);
-        RocksKeyValueStore state = null;
+        KeyValueStore state = null;
         try {
-            state = RocksKeyValueStore.open(directory.getStatePath());
-            return new OpenNode(log, state, new Node(environment, log.store(), ShardState.addAccountCache(state)));
+            RocksKeyValueStore files = RocksKeyValueStore.open(directory.getStatePath());
+            state = StateCaches.addCaches(files, directory.getStatePath());
+            return new OpenNode(log, state, files::verifyFiles, new Node(environment, log.store(), state));
         } catch (RuntimeException e) {
             // A failure to close is suppressed, so that the caller sees the original cause.
             try (KeyValueStore _ = state;
@@ -42,7 +43,7 @@ final class NodeService implements Service {
 
     @Override
     public List<StoreCheck> getStoreChecks() {
-        return List.of(new JournalCheck(runtime.getEnvironment(), opened.log().store()), opened.state()::verifyFiles);
+        return List.of(new JournalCheck(runtime.getEnvironment(), opened.log().store()), opened.stateCheck());
     }
 
     @Override

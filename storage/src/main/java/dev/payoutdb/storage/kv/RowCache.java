@@ -2,102 +2,227 @@ package dev.payoutdb.storage.kv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableLongArray;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A set-associative cache of small rows outside the heap. A key has one bucket, so a lookup reads one contiguous range
- * of memory. A bucket holds entries from oldest to newest, and then zeros. An entry is its own length and its key's
- * length, of one byte each, the key and the value. Not thread-safe.
+ * Copies of recently written rows in a ring file, with a set-associative index on the heap. A hit costs one read, usually from
+ * the page cache. The file is unlinked, and every failure is a miss, so that only the store can call a row absent.
+ *
+ * <p>An entry is a checksum, the key's length, the key and the value. The checksum also covers the entry's address, which
+ * keeps growing when the ring wraps around. One thread at a time changes the cache, and any thread may read it meanwhile.
  */
-final class RowCache {
-    static final int BUCKET_BYTES = 512;
+public final class RowCache implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RowCache.class);
 
-    private static final int HEADER_BYTES = 2;
-    private static final int MAX_ENTRY_BYTES = 255;
-    private static final HashFunction HASH_FUNCTION = Hashing.murmur3_32_fixed();
+    static final int BUCKET_SLOT_COUNT = 8;
 
-    private final ByteBuffer buckets;
-    /** A copy of the current bucket. Its extra byte stays zero, and ends a full bucket. */
-    private final byte[] bucket = new byte[BUCKET_BYTES + 1];
+    // A slot is 0, or from its highest bit down: a tag of the key's hash, the entry's length and its address.
+    private static final int ADDRESS_BITS = 36;
+    private static final int LENGTH_BITS = 12;
+    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    private static final long TAG_MASK = -1L << (ADDRESS_BITS + LENGTH_BITS);
+    private static final int MAX_ENTRY_BYTES = (1 << LENGTH_BITS) - 1;
 
-    RowCache(int capacityBytes) {
+    private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES;
+    private static final int WRITE_BUFFER_BYTES = 128 << 10;
+
+    /** Bounds the dirty pages, whose write-back in one burst would delay the journal's fsyncs. */
+    private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
+    private final FileChannel file;
+    private final long fileBytes;
+    private final AtomicLongArray slots;
+    private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
+
+    /** The hash and the slot of each row that {@link #publishRows} will add. */
+    private ImmutableLongArray.Builder preparedRows = ImmutableLongArray.builder();
+
+    private long nextAddress;
+    private long syncedAddress;
+
+    RowCache(FileChannel file, long fileBytes, int slotCount) {
         checkArgument(
-                capacityBytes >= BUCKET_BYTES, "capacityBytes must be >= %s, was %s", BUCKET_BYTES, capacityBytes);
-        buckets = ByteBuffer.allocateDirect(capacityBytes - capacityBytes % BUCKET_BYTES);
+                Long.bitCount(fileBytes) == 1 && fileBytes > MAX_ENTRY_BYTES,
+                "fileBytes must be a power of two above %s, was %s",
+                MAX_ENTRY_BYTES,
+                fileBytes);
+        this.fileBytes = fileBytes;
+        slots = new AtomicLongArray(Math.ceilDiv(slotCount, BUCKET_SLOT_COUNT) * BUCKET_SLOT_COUNT);
+        this.file = file;
+    }
+
+    /** Creates an empty cache in {@code directory}. {@code fileBytes} must be a power of two. */
+    public static RowCache create(Path directory, long fileBytes, int slotCount) {
+        try {
+            FileChannel file = FileChannel.open(
+                    Files.createTempFile(directory, "row-cache-", ".tmp"),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+            return new RowCache(file, fileBytes, slotCount);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot create a row cache in directory=" + directory, e);
+        }
     }
 
     byte @Nullable [] get(byte[] key) {
-        loadBucket(key);
-        int offset = findEntry(key);
-        int entryBytes = getEntryBytes(offset);
-        return entryBytes == 0
-                ? null
-                : Arrays.copyOfRange(bucket, offset + HEADER_BYTES + key.length, offset + entryBytes);
+        long hash = computeHash(key);
+        int bucket = getBucket(hash);
+        for (int index = bucket; index < bucket + BUCKET_SLOT_COUNT; index++) {
+            long slot = slots.get(index);
+            if (hasTag(slot, hash)) {
+                return readValue(slot, key);
+            }
+        }
+        return null;
     }
 
-    /** Removes the entry of {@code key}, and stores {@code value} unless it is null or too large. */
-    void replace(byte[] key, byte @Nullable [] value) {
-        int address = loadBucket(key);
-        int offset = findEntry(key);
-        removeBytes(offset, getEntryBytes(offset));
-        if (value != null && HEADER_BYTES + key.length + value.length <= MAX_ENTRY_BYTES) {
-            appendEntry(key, value);
+    private byte @Nullable [] readValue(long slot, byte[] key) {
+        ByteBuffer entry = ByteBuffer.allocate((int) (slot >>> ADDRESS_BITS) & MAX_ENTRY_BYTES);
+        try {
+            file.read(entry, slot & (fileBytes - 1));
+        } catch (IOException _) {
+            return null;
         }
-        buckets.put(address, bucket, 0, BUCKET_BYTES);
+        byte[] bytes = entry.array();
+        int keyEnd = HEADER_BYTES + key.length;
+        boolean isHit = !entry.hasRemaining()
+                && entry.getInt(0) == computeChecksum(bytes, 0, bytes.length, slot)
+                && entry.getShort(Integer.BYTES) == key.length
+                && Arrays.equals(bytes, HEADER_BYTES, keyEnd, key, 0, key.length);
+        return isHit ? Arrays.copyOfRange(bytes, keyEnd, bytes.length) : null;
+    }
+
+    /** Removes the row of {@code key}, and prepares {@code value} as its next one, unless it is null or too large. */
+    void prepareRow(byte[] key, byte @Nullable [] value) {
+        long hash = computeHash(key);
+        int bucket = getBucket(hash);
+        for (int index = bucket; index < bucket + BUCKET_SLOT_COUNT; index++) {
+            if (hasTag(slots.getPlain(index), hash)) {
+                slots.set(index, 0);
+            }
+        }
+        if (value != null && HEADER_BYTES + key.length + value.length <= MAX_ENTRY_BYTES) {
+            preparedRows.add(hash).add((hash & TAG_MASK) | appendEntry(key, value));
+        }
+    }
+
+    /** Returns the length and the address of the new entry, as a slot has them. */
+    private long appendEntry(byte[] key, byte[] value) {
+        int entryBytes = HEADER_BYTES + key.length + value.length;
+        long lapRemainingBytes = -nextAddress & (fileBytes - 1);
+        if (entryBytes > writeBuffer.remaining() || entryBytes > lapRemainingBytes) {
+            flushBuffer();
+            nextAddress += entryBytes > lapRemainingBytes ? lapRemainingBytes : 0;
+        }
+        long address = nextAddress & ADDRESS_MASK;
+        int offset = writeBuffer.position();
+        writeBuffer.putInt(0).putShort((short) key.length).put(key).put(value);
+        writeBuffer.putInt(offset, computeChecksum(writeBuffer.array(), offset, entryBytes, address));
+        nextAddress += entryBytes;
+        return (long) entryBytes << ADDRESS_BITS | address;
+    }
+
+    private void flushBuffer() {
+        writeBuffer.flip();
+        try {
+            while (writeBuffer.hasRemaining()) {
+                file.write(writeBuffer, (nextAddress - writeBuffer.remaining()) & (fileBytes - 1));
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot write to a row cache, so its entries before address={} are misses", nextAddress, e);
+        }
+        writeBuffer.clear();
+    }
+
+    /** Adds the prepared rows, each in place of its bucket's oldest, and syncs the file on {@code executor} when it is due. */
+    void publishRows(Executor executor) {
+        flushBuffer();
+        ImmutableLongArray rows = preparedRows.build();
+        for (int index = 0; index < rows.length(); index += 2) {
+            slots.setRelease(selectSlot(rows.get(index)), rows.get(index + 1));
+        }
+        discardPreparedRows();
+        if (nextAddress - syncedAddress >= SYNC_INTERVAL_BYTES) {
+            syncedAddress = nextAddress;
+            executor.execute(this::syncFile);
+        }
+    }
+
+    void discardPreparedRows() {
+        preparedRows = ImmutableLongArray.builder();
+    }
+
+    private int selectSlot(long hash) {
+        int bucket = getBucket(hash);
+        int oldestIndex = bucket;
+        for (int index = bucket; index < bucket + BUCKET_SLOT_COUNT; index++) {
+            if (slots.getPlain(index) == 0) {
+                return index;
+            }
+            oldestIndex = getAgeBytes(index) > getAgeBytes(oldestIndex) ? index : oldestIndex;
+        }
+        return oldestIndex;
+    }
+
+    private long getAgeBytes(int index) {
+        return (nextAddress - slots.getPlain(index)) & ADDRESS_MASK;
+    }
+
+    private void syncFile() {
+        try {
+            file.force(false);
+        } catch (IOException e) {
+            LOG.debug("Cannot sync a row cache", e);
+        }
     }
 
     void clear() {
-        Arrays.fill(bucket, (byte) 0);
-        for (int address = 0; address < buckets.capacity(); address += BUCKET_BYTES) {
-            buckets.put(address, bucket, 0, BUCKET_BYTES);
+        for (int index = 0; index < slots.length(); index++) {
+            slots.set(index, 0);
         }
     }
 
-    /** Copies the bucket of {@code key}, and returns its address. */
-    private int loadBucket(byte[] key) {
-        int bucketCount = buckets.capacity() / BUCKET_BYTES;
-        int address = Math.floorMod(HASH_FUNCTION.hashBytes(key).asInt(), bucketCount) * BUCKET_BYTES;
-        buckets.get(address, bucket, 0, BUCKET_BYTES);
-        return address;
+    private int getBucket(long hash) {
+        long bucketCount = slots.length() / BUCKET_SLOT_COUNT;
+        return (int) ((Integer.toUnsignedLong((int) hash) * bucketCount) >>> Integer.SIZE) * BUCKET_SLOT_COUNT;
     }
 
-    /** Returns the offset of the entry of {@code key}, or that of the bucket's zeros if it has none. */
-    private int findEntry(byte[] key) {
-        int offset = 0;
-        while (getEntryBytes(offset) != 0) {
-            int keyOffset = offset + HEADER_BYTES;
-            int keyEnd = keyOffset + Byte.toUnsignedInt(bucket[offset + 1]);
-            if (Arrays.equals(bucket, keyOffset, keyEnd, key, 0, key.length)) {
-                break;
-            }
-            offset += getEntryBytes(offset);
+    private static boolean hasTag(long slot, long hash) {
+        return slot != 0 && ((slot ^ hash) & TAG_MASK) == 0;
+    }
+
+    private static long computeHash(byte[] key) {
+        return Hashing.farmHashFingerprint64().hashBytes(key).asLong();
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset, int entryBytes, long address) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset + Integer.BYTES, entryBytes - Integer.BYTES);
+        return (int) checksum.getValue() ^ Long.hashCode(address & ADDRESS_MASK);
+    }
+
+    @Override
+    public void close() {
+        try {
+            file.close();
+        } catch (IOException e) {
+            LOG.debug("Cannot close a row cache", e);
         }
-        return offset;
-    }
-
-    private void appendEntry(byte[] key, byte[] value) {
-        int entryBytes = HEADER_BYTES + key.length + value.length;
-        int endOffset = findEntry(key);
-        while (endOffset + entryBytes > BUCKET_BYTES) {
-            endOffset -= getEntryBytes(0);
-            removeBytes(0, getEntryBytes(0));
-        }
-        bucket[endOffset] = (byte) entryBytes;
-        bucket[endOffset + 1] = (byte) key.length;
-        System.arraycopy(key, 0, bucket, endOffset + HEADER_BYTES, key.length);
-        System.arraycopy(value, 0, bucket, endOffset + HEADER_BYTES + key.length, value.length);
-    }
-
-    private int getEntryBytes(int offset) {
-        return Byte.toUnsignedInt(bucket[offset]);
-    }
-
-    private void removeBytes(int offset, int byteCount) {
-        System.arraycopy(bucket, offset + byteCount, bucket, offset, BUCKET_BYTES - offset - byteCount);
-        Arrays.fill(bucket, BUCKET_BYTES - byteCount, BUCKET_BYTES, (byte) 0);
     }
 }

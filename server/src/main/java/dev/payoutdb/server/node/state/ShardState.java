@@ -19,7 +19,6 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
-import dev.payoutdb.storage.kv.CachingKeyValueStore;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -35,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** The applied state of one shard. Everything outside this package only reads it. */
 public final class ShardState implements StateView {
     private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
-    /** Holds about 500,000 accounts with short IDs. */
-    private static final int ACCOUNT_CACHE_BYTES = 32 << 20;
-
     private static final int REPORTED_CONFLICT_COUNT = 5;
 
     private final KeyValueStore store;
@@ -60,11 +56,6 @@ public final class ShardState implements StateView {
         this.shard = shard;
         StateMigration.migrateIfNeeded(store);
         load();
-    }
-
-    /** Returns {@code store} with a cache of the account rows, one of which every node reads for each payout. */
-    public static KeyValueStore addAccountCache(KeyValueStore store) {
-        return new CachingKeyValueStore(store, (byte) StateTables.ACCOUNT_PREFIX, ACCOUNT_CACHE_BYTES);
     }
 
     /** Returns whether {@code key} is that of the header, which sorts after every other row of the store. */

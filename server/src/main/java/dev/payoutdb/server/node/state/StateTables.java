@@ -25,6 +25,7 @@ final class StateTables {
     static final byte[] HEADER_KEY = {'z'};
 
     static final char ACCOUNT_PREFIX = 'a';
+    static final char CLAIM_PREFIX = 'c';
     static final char CONFLICT_PREFIX = 'd';
     static final char FAILED_PREFIX = 'f';
     static final char LEDGER_PREFIX = 'l';
@@ -81,7 +82,7 @@ final class StateTables {
                 store, 'b', StoredBatch::toByteArray, bytes -> Protos.parse(StoredBatch.parser(), bytes));
         claims = new RowTable<>(
                 store,
-                'c',
+                CLAIM_PREFIX,
                 new RowTable.Codec<>(
                         Function.identity(),
                         Function.identity(),

@@ -11,6 +11,7 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateCaches;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.StateMachine;
 import dev.payoutdb.server.transport.NettyEventLoop;
@@ -82,7 +83,8 @@ final class OfflineStore implements AutoCloseable {
 
     /** Opens a node's state, and applies its committed log. */
     void openState() {
-        KeyValueStore opened = ShardState.addAccountCache(RocksKeyValueStore.open(getStatePath(directory)));
+        KeyValueStore opened =
+                StateCaches.addCaches(RocksKeyValueStore.open(getStatePath(directory)), getStatePath(directory));
         rows = opened;
         stateMachine = call(() -> new StateMachine(environment, SHARD, logStore.getLog(SHARD), opened));
         applyChunks(List.of());
