@@ -38,7 +38,8 @@ final class Follower implements NodeRole {
                 context,
                 scope,
                 snapshotLoader,
-                () -> snapshotLoader.findSource().or(this::selectSource));
+                () -> snapshotLoader.findSource().or(this::selectSource),
+                source -> source.equals(primary));
         this.snapshotLoader = snapshotLoader;
         scope.onClose(snapshotLoader::cancel);
         scope.onClose(context.stateMachine()::endRepair);

@@ -192,15 +192,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private Follower becomeFollower() {
         Follower follower =
                 transitionTo(scope -> new Follower(context, scope, snapshotLoader, detector::isBehindEvidence));
-        cancelRecoveryPreparation();
+
         follower.start();
         publishRole();
         return follower;
-    }
-
-    @Override
-    public void cancelRecoveryPreparation() {
-        context.stateMachine().stopSpeculation();
     }
 
     @Override

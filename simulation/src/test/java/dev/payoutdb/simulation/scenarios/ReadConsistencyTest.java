@@ -44,7 +44,7 @@ class ReadConsistencyTest extends Scenario {
 
     @SeededTest
     void showsNoPayoutWithoutItsBodyWhileFollowersReplayTheGap(long seed) {
-        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0).set(Setting.PAGE_BYTES, 1));
         PacketFilter stall = stallReplication();
         Session session = createSession();
         String key = write(session, createRequest());
@@ -60,7 +60,12 @@ class ReadConsistencyTest extends Scenario {
 
     @SeededTest
     void servesNoStaleCopyOfAGapAfterAPowerCutLosesItsReplacement(long seed) {
-        start(seed, new ClusterConfig().set(Setting.STATE_GENERATION_BYTES, 1).set(Setting.STATE_FLUSH_POSITIONS, 1));
+        start(
+                seed,
+                new ClusterConfig()
+                        .set(Setting.REMOTE_BODIES_ENABLED, 0)
+                        .set(Setting.STATE_GENERATION_BYTES, 1)
+                        .set(Setting.STATE_FLUSH_POSITIONS, 1));
         PacketFilter fetchReplies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY));
         PacketFilter stall = network.dropPackets(matchTo(westReplica, MessageCase.FETCH_REPLY));
         String key = writePayout();
@@ -85,7 +90,7 @@ class ReadConsistencyTest extends Scenario {
         standby.restoreDisk(standby.copyDisk());
         appends.remove();
         awaitPromotionAfter(standby::start);
-        assertThat(getNewestLedger().getKeys()).doesNotContain(key);
+        assertThat(getNewestLedger().getStart().getWholeThroughPosition()).isGreaterThanOrEqualTo(position);
 
         stall.remove();
         otherNodes.forEach(Machine::start);

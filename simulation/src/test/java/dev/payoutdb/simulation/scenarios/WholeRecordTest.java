@@ -2,7 +2,6 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
@@ -54,25 +53,27 @@ class WholeRecordTest extends Scenario {
 
     @SeededTest
     void readmitsAnEmptyWitnessOnlyWithTheBodiesOfTheGap(long seed) {
-        start(seed);
+        start(seed, config.set(Setting.REMOTE_BODIES_ENABLED, 0));
         PacketFilter stall = beginUnsentGap();
-        PacketFilter lag = network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
         List<String> keys = writePayouts(2);
-        PacketFilter bodyReads = network.dropPackets(matchTo(getWitness(Site.CENTRAL), MessageCase.CHUNK_READ)
-                .and(packet -> packet.envelope().getChunkRead().getContent() == ChunkRead.Content.BODIES));
+        setRemoteBodiesEnabled(true);
+        PacketFilter bodyReads = network.dropPackets(
+                matchTo(getWitness(Site.EAST), MessageCase.CHUNK_READ).and(Scenario::isBodyRead));
         awaitPromotionAfter(() -> {
-            destroyEast();
-            lag.remove();
+            firstPrimary.destroy();
+            getWitness(Site.CENTRAL).destroy();
         });
         cluster.runFor(1_000);
-        List<Packet> readmissions = recordPackets(matchFrom(getWitness(Site.EAST), MessageCase.WITNESS_APPEND_REPLY)
+        List<Packet> readmissions = recordPackets(matchFrom(getWitness(Site.CENTRAL), MessageCase.WITNESS_APPEND_REPLY)
                 .and(packet -> packet.envelope().getWitnessAppendReply().getReadmitted()));
-        getWitness(Site.EAST).start();
+
+        getWitness(Site.CENTRAL).start();
         cluster.runFor(10_000);
+
         assertThat(readmissions).isEmpty();
         bodyReads.remove();
-        runUntil("the east witness is readmitted", () -> !readmissions.isEmpty());
-        getWitness(Site.CENTRAL).destroy();
+        runUntil("the central witness is readmitted", () -> !readmissions.isEmpty());
+        getWitness(Site.EAST).destroy();
         assertRecoveredAndPaid(stall, keys);
     }
 

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.failover;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one recovery path, for a failover, a restart, a switchover and a new cluster: take the next epoch, seal the
- * witnesses, select the evidence, copy the gap, and append the epoch start.
+ * witnesses, select the evidence, copy its tail, and append the epoch start. The catch-up runs meanwhile.
  */
 public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
@@ -49,14 +51,14 @@ public final class Candidacy {
      * @param oldWitnessGroup the group to seal, which only a forced failover changes
      * @param oldForcedEpoch the newest forced epoch before this candidacy
      * @param epochStart the epoch start, so far without its replay position
-     * @param prefetchedChunks evidence that was read before the seal
+     * @param survey the latest statuses of the witnesses, by name
      */
     public record Inputs(
             ShardRecord shardRecord,
             String oldWitnessGroup,
             long oldForcedEpoch,
             EpochStart epochStart,
-            List<LogChunk> prefetchedChunks) {}
+            Map<String, WitnessStatus> survey) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -65,6 +67,7 @@ public final class Candidacy {
     private final EpochStart.Builder epochStart;
     private final Consumer<Leadership> onPromoted;
     private final Runnable onFailed;
+    private final GapCopy gapCopy;
 
     /** In order of arrival, and so nearest first. */
     private final Map<String, WitnessStatus> sealed = new LinkedHashMap<>();
@@ -85,12 +88,16 @@ public final class Candidacy {
         this.onFailed = onFailed;
         grant = inputs.shardRecord().getGrant();
         epochStart = inputs.epochStart().toBuilder();
+        gapCopy = new GapCopy(context, scope, this::recordProgress);
     }
 
     public void start() {
         LOG.info("Standing for epoch={}, cause={}", grant.getEpoch(), epochStart.getCause());
         recordProgress();
         scope.repeat(RESEND_INTERVAL_MS, this::resendRequests);
+        if (!isForced()) {
+            gapCopy.catchUp(CopyPlan.createCatchUp(context, inputs.survey(), inputs.oldForcedEpoch()));
+        }
     }
 
     private boolean isForced() {
@@ -196,23 +203,20 @@ public final class Candidacy {
         }
     }
 
-    private List<GapCopy.Source> getWitnessSources() {
+    private List<CopyPlan.Source> getWitnessSources() {
         return sealed.entrySet().stream()
                 .filter(entry -> SealQuorum.isCurrent(entry.getValue(), inputs.oldForcedEpoch()))
-                .map(entry -> new GapCopy.Source(
-                        entry.getKey(),
-                        entry.getValue().getLog(),
-                        entry.getValue().getIncarnation()))
+                .map(entry -> CopyPlan.Source.createSealed(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
     /** Without a seal quorum, takes the most advanced reachable log that continues this node's committed log. */
     private void selectReachableLog() {
-        List<GapCopy.Source> sources = new ArrayList<>(getWitnessSources());
-        nodeLogs.forEach((node, log) -> sources.add(new GapCopy.Source(node, log, 0)));
+        List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
+        nodeLogs.forEach((node, log) -> sources.add(CopyPlan.Source.createUnfenced(node, log)));
         LogSummary ownLog = context.getLog().getSummary();
         LogSummary selected = sources.stream()
-                .map(GapCopy.Source::log)
+                .map(CopyPlan.Source::log)
                 .filter(log -> LogSummaries.contains(log, context.getCommitted())
                         && LogSummaries.BY_END.compare(log, ownLog) > 0)
                 .max(LogSummaries.BY_END)
@@ -220,7 +224,7 @@ public final class Candidacy {
         copyGap(selected, sources);
     }
 
-    private void copyGap(LogSummary selected, List<GapCopy.Source> sources) {
+    private void copyGap(LogSummary selected, List<CopyPlan.Source> sources) {
         evidenceSelected = true;
         sealedAtMs = context.getMonotonicMs();
         epochStart.getTimelineBuilder().setSealedAtMs(context.getWallClockMs());
@@ -234,13 +238,33 @@ public final class Candidacy {
             failCandidacy("the selected evidence already has this epoch");
             return;
         }
-        GapCopy copy = new GapCopy(context, scope, grant, selected, sources, this::recordProgress);
-        epochStart.setReplayPosition(copy.cutToReplayPoint());
-        inputs.prefetchedChunks().forEach(copy::appendIfSelected);
-        copy.start(this::appendEpochStart, this::failCandidacy);
+        // A forced failover may abandon records that a witness knows as committed.
+        long committedPosition =
+                isForced() ? 0 : CopyPlan.findCommittedPosition(selected, sealed.values(), inputs.oldForcedEpoch());
+        gapCopy.copyTail(
+                new CopyPlan(selected, committedPosition, selected.getEndPosition(), sources),
+                () -> appendEpochStart(selected),
+                this::failCandidacy);
     }
 
-    private void appendEpochStart() {
+    /** Names the gap in the epoch start, and the part of it that this node has with its bodies. */
+    private void describeGap(LogSummary selected) {
+        ShardLog log = context.getLog();
+        long endPosition = log.getEnd().getPosition();
+        checkState(
+                endPosition == selected.getEndPosition() && LogSummaries.contains(selected, log.getEnd()),
+                "The log ends at position=%s, and differs from the selected evidence, which ends at position=%s",
+                endPosition,
+                selected.getEndPosition());
+        // An earlier epoch start names the committed chunks that lack their bodies.
+        long wholeThroughPosition = log.findEndOfWholeChunks(log.getCommittedPosition(), endPosition);
+        epochStart
+                .setReplayPosition(Math.min(context.getReplayPoint().getPosition(), wholeThroughPosition))
+                .setWholeThroughPosition(wholeThroughPosition);
+    }
+
+    private void appendEpochStart(LogSummary selected) {
+        describeGap(selected);
         ShardLog log = context.getLog();
         epochStart.getTimelineBuilder().setGapCopiedAtMs(context.getWallClockMs());
         LOG.info(
@@ -259,7 +283,7 @@ public final class Candidacy {
                         .toByteString())
                 .build();
         log.append(chunk);
-        context.stateMachine().speculate(chunk);
+
         Map<String, LogSummary> sealedLogs = new TreeMap<>();
         sealed.forEach((witness, status) -> sealedLogs.put(witness, status.getLog()));
         scope.close();

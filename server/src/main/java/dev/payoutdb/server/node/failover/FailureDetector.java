@@ -1,10 +1,7 @@
 package dev.payoutdb.server.node.failover;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.EpochStart;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PromotionCause;
@@ -17,11 +14,8 @@ import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +28,7 @@ public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
     private static final long POLL_INTERVAL_MS = 50;
-    private static final long THIRD_WITNESS_WAIT_MS = 50;
+
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
     private static final long DAMPING_WINDOW_MS = 30_000;
@@ -57,8 +51,6 @@ public final class FailureDetector {
         /** Returns the standby that the last primary announced, or an empty string. */
         String getAnnouncedStandby();
 
-        void cancelRecoveryPreparation();
-
         /** Gives up the present role, and starts {@code candidacy}. */
         void startElection(Candidacy.Inputs candidacy);
     }
@@ -66,6 +58,7 @@ public final class FailureDetector {
     private final ShardContext context;
     private final Host host;
     private final Survey survey;
+    private final CatchUp catchUp;
     private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
     private final List<Long> epochChangesAtMs = new ArrayList<>();
@@ -76,8 +69,7 @@ public final class FailureDetector {
     private boolean behindEvidence;
     private long behindSinceMs;
     private long warnedAtMs = ShardContext.NEVER_MS;
-    private @Nullable EvidencePrefetch prefetch;
-    private long suspectedAtMs = Long.MAX_VALUE;
+
     private long observedEpoch;
     private long observedAtMs;
 
@@ -87,7 +79,8 @@ public final class FailureDetector {
         restores = new RestoreEpochs(context);
         survey = new Survey(context, scope);
         preconditions = new CandidacyPreconditions(context);
-        scope.onClose(this::cancelPrefetch);
+        catchUp = new CatchUp(context);
+        scope.onClose(catchUp::stop);
         scope.schedule(0, () -> scope.repeat(POLL_INTERVAL_MS, this::pollIfSuspected));
     }
 
@@ -119,7 +112,7 @@ public final class FailureDetector {
             survey.poll(this::evaluateSurvey);
         } else {
             behindEvidence = false;
-            cancelPrefetch();
+            catchUp.stop();
         }
     }
 
@@ -161,6 +154,7 @@ public final class FailureDetector {
         }
         if (plan != null && survey.hasCurrentRecord() && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
+            catchUp.stop();
             host.startElection(createInputs(plan, statuses));
         }
     }
@@ -217,58 +211,21 @@ public final class FailureDetector {
                 .filter(status -> status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs))
                 .count();
         if (silentCount < 2) {
-            prefetchIfLikelyDead(statuses, holder);
+            catchUpIfLikelyDead(statuses, holder);
             return null;
         }
         return PromotionPlan.createAutomatic(
                 isNewCluster ? PromotionCause.NEW_CLUSTER : PromotionCause.AUTOMATIC_FAILOVER);
     }
 
-    private void prefetchIfLikelyDead(List<WitnessStatus> statuses, EpochGrant holder) {
+    private void catchUpIfLikelyDead(List<WitnessStatus> statuses, EpochGrant holder) {
         long suspicionMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) / 4;
         long silentCount = statuses.stream()
                 .filter(status -> status.getSilenceMs() >= suspicionMs)
                 .count();
-        if (prefetch != null || getRank(holder.getNode()) != 0 || silentCount < 2) {
-            return;
+        if (getRank(holder.getNode()) == 0 && silentCount >= 2) {
+            catchUp.start(survey.getStatusesByWitness(), survey.getForcedEpoch());
         }
-        suspectedAtMs = Math.min(suspectedAtMs, context.getMonotonicMs());
-        Map<String, LogSummary> logs = survey.getLogs();
-        // In evidence-only mode, the farthest witness is the one that has the bodies.
-        if (logs.size() < SealQuorum.WITNESS_COUNT
-                && context.getMonotonicMs() - suspectedAtMs < THIRD_WITNESS_WAIT_MS) {
-            return;
-        }
-        List<String> longestFirst = logs.keySet().stream()
-                .sorted(Comparator.comparing(
-                                (String witness) -> requireNonNull(logs.get(witness)), LogSummaries.BY_END.reversed())
-                        .thenComparing(witness -> !context.isInOwnSite(witness)))
-                .toList();
-        long endPosition = requireNonNull(logs.get(longestFirst.get(0))).getEndPosition();
-        long quorumPosition = requireNonNull(logs.get(longestFirst.get(1))).getEndPosition();
-        // The witness in this site lacks at most the last commits, and serves the rest without crossing a region.
-        List<EvidencePrefetch.Source> sources = Stream.concat(
-                        longestFirst.stream().filter(context::isInOwnSite),
-                        longestFirst.stream().limit(1))
-                .map(witness -> new EvidencePrefetch.Source(
-                        witness, requireNonNull(logs.get(witness)).getEndPosition()))
-                .toList();
-        prefetch = new EvidencePrefetch(context, sources, quorumPosition);
-    }
-
-    private void cancelPrefetch() {
-        suspectedAtMs = Long.MAX_VALUE;
-        if (prefetch != null) {
-            prefetch.stop();
-            host.cancelRecoveryPreparation();
-            prefetch = null;
-        }
-    }
-
-    private List<LogChunk> handOverPrefetch() {
-        List<LogChunk> chunks = prefetch == null ? List.of() : prefetch.stop();
-        prefetch = null;
-        return chunks;
     }
 
     /**
@@ -331,6 +288,6 @@ public final class FailureDetector {
                 previous.getWitnessGroup(),
                 survey.getForcedEpoch(),
                 restores.addRestore(start, plan),
-                handOverPrefetch());
+                survey.getStatusesByWitness());
     }
 }

@@ -1,10 +1,12 @@
 package dev.payoutdb.server.node.failover;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkRead;
-import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.LogChunk;
-import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.server.node.replication.ChunkWriter;
 import dev.payoutdb.server.node.shard.ChunkFetcher;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -13,101 +15,166 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a candidate's log equal to the selected evidence, reading each part from the nearest source that has it. */
+/**
+ * Copies the records that replication has not delivered into this node's log, with their bodies, each part from the
+ * nearest source that has it. Those that are known to be committed are applied as they arrive, as a follower's are. The
+ * copy waits for the disk, and never for the state.
+ */
 final class GapCopy {
-
-    /** A log to read from. {@code incarnation} is 0 for a node. */
-    record Source(String name, LogSummary log, long incarnation) {}
-
     private final ShardContext context;
     private final Scope scope;
-    private final EpochGrant grant;
-    private final LogSummary selected;
-    private final List<Source> sources;
     private final Runnable onProgress;
     private final ShardLog log;
+    private final List<CopyPlan.Source> unreadSources = new ArrayList<>();
+    private CopyPlan plan = CopyPlan.EMPTY;
+    private @Nullable SourceRead read;
+    private Runnable onCopied = () -> {};
+    private Consumer<String> onFailed = _ -> {};
 
-    /** Creates a copy from {@code sources}, which are ordered nearest first. */
-    GapCopy(
-            ShardContext context,
-            Scope scope,
-            EpochGrant grant,
-            LogSummary selected,
-            List<Source> sources,
-            Runnable onProgress) {
+    /** The log equals the plan's evidence up to here. */
+    private long copiedPosition;
+
+    GapCopy(ShardContext context, Scope scope, Runnable onProgress) {
+        this.onProgress = onProgress;
         this.context = context;
         this.scope = scope;
-        this.grant = grant;
-        this.selected = selected;
-        this.sources = new ArrayList<>(sources);
-        this.onProgress = onProgress;
         log = context.getLog();
+        scope.onClose(this::cancelRead);
     }
 
-    /**
-     * Returns the replay point: the committed position, extended while this node's records match the selected evidence
-     * and have their bodies. Everything after it is archived and removed, unless only this node has it.
-     */
-    long cutToReplayPoint() {
-        long commonPosition = LogSummaries.findCommonPosition(log.getSummary(), selected);
-        long replayPosition = log.getCommittedPosition();
-        while (replayPosition < commonPosition && !log.areBodiesMissing(replayPosition + 1)) {
-            replayPosition++;
+    /** Before the seal: copies and applies committed records, so a wrong suspicion leaves nothing to undo. */
+    void catchUp(CopyPlan catchUpPlan) {
+        checkState(
+                catchUpPlan.endPosition() == catchUpPlan.committedPosition(),
+                "A catch-up has endPosition=%s, but committedPosition=%s",
+                catchUpPlan.endPosition(),
+                catchUpPlan.committedPosition());
+        setPlan(catchUpPlan);
+        if (continuesCommittedLog()) {
+            copiedPosition = log.findEndOfWholeChunks(log.getCommittedPosition(), findCommonPosition());
+            commitWhenDurable();
+            readNextSource();
         }
-        // Matching evidence after the replay point is the start of the gap, and need not be read again.
-        long keptPosition = Math.max(replayPosition, commonPosition);
-        if (keptPosition < log.getEnd().getPosition()) {
-            log.archiveAfter(keptPosition);
-            log.truncateAfter(keptPosition);
-        }
-        return replayPosition;
     }
 
-    void start(Runnable onCopied, Consumer<String> onFailed) {
-        long afterPosition = log.getEnd().getPosition();
-        if (afterPosition == selected.getEndPosition()) {
+    /** After the seal: makes the log equal to the selected evidence, whose end is applied with the epoch start. */
+    void copyTail(CopyPlan sealedPlan, Runnable onCopied, Consumer<String> onFailed) {
+        this.onCopied = onCopied;
+        this.onFailed = onFailed;
+        setPlan(sealedPlan);
+        copiedPosition = findCommonPosition();
+        ChunkWriter.removeTail(log, copiedPosition);
+        // The catch-up's read goes on if its source has answered the seal, and so is alive.
+        if (read == null || !plan.hasSource(read.source)) {
+            cancelRead();
+            readNextSource();
+        }
+    }
+
+    private void setPlan(CopyPlan next) {
+        plan = next;
+        unreadSources.clear();
+        unreadSources.addAll(next.sources());
+    }
+
+    private long findCommonPosition() {
+        return LogSummaries.findCommonPosition(log.getSummary(), plan.evidence());
+    }
+
+    /** Replication goes on during a catch-up. It may pass the evidence, or bring a snapshot or another history. */
+    private boolean continuesCommittedLog() {
+        return !context.getState().isReloading() && LogSummaries.contains(plan.evidence(), context.getCommitted());
+    }
+
+    private void readNextSource() {
+        if (copiedPosition >= plan.endPosition()) {
             onCopied.run();
             return;
         }
-        Source source = sources.stream()
-                .filter(candidate -> candidate.log().getBase().getPosition() <= afterPosition
-                        && LogSummaries.findCommonPosition(candidate.log(), selected) > afterPosition)
-                .findFirst()
-                .orElse(null);
-        if (source == null) {
-            onFailed.accept("no source serves the evidence after position=" + afterPosition);
-            return;
+        for (CopyPlan.Source source : unreadSources) {
+            long endPosition =
+                    Math.min(plan.endPosition(), LogSummaries.findCommonPosition(source.log(), plan.evidence()));
+            if (source.log().getBase().getPosition() <= copiedPosition && endPosition > copiedPosition) {
+                unreadSources.remove(source);
+                read = new SourceRead(source.name());
+                read.start(source.fence().toBuilder()
+                        .setAfterPosition(copiedPosition)
+                        .setEndPosition(endPosition));
+                return;
+            }
         }
-        sources.remove(source);
-        ChunkRead.Builder read = ChunkRead.newBuilder()
-                .setAfterPosition(afterPosition)
-                .setEndPosition(LogSummaries.findCommonPosition(source.log(), selected))
-                .setGrant(grant)
-                .setWitnessIncarnation(source.incarnation());
-        ChunkFetcher.fetch(context, scope, source.name(), read, new ChunkFetcher.Sink() {
-            @Override
-            public void accept(List<LogChunk> chunks) {
-                chunks.forEach(GapCopy.this::appendIfSelected);
-                // The fsync overlaps the rest of the transfer.
-                context.logStore().sync(() -> {});
-                onProgress.run();
-            }
-
-            @Override
-            public void finish(boolean isComplete) {
-                start(onCopied, onFailed);
-            }
-        });
+        onFailed.accept("no source serves the evidence after position=" + copiedPosition);
     }
 
-    /** Skips chunks that are not the selected ones, which a node or a witness that was not sealed yet may have served. */
-    void appendIfSelected(LogChunk chunk) {
-        if (chunk.getFirstPosition() == log.getEnd().getPosition() + 1
-                && LogSummaries.contains(
-                        selected, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)))) {
-            log.append(chunk);
-            context.stateMachine().speculate(chunk);
+    private void cancelRead() {
+        if (read != null) {
+            read.readScope.close();
+            read = null;
+        }
+    }
+
+    /** Skips chunks that the evidence lacks, which a source may have received since it described its log. */
+    private void storePage(List<LogChunk> chunks) {
+        if (!continuesCommittedLog()) {
+            return;
+        }
+        copiedPosition = Math.clamp(copiedPosition, log.getCommittedPosition(), findCommonPosition());
+        context.getReplayPoint().limitTo(copiedPosition);
+        for (LogChunk chunk : chunks) {
+            LogPoint last = Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
+            if (chunk.getFirstPosition() == copiedPosition + 1 && LogSummaries.contains(plan.evidence(), last)) {
+                ChunkWriter.storeChunk(log, chunk);
+                copiedPosition = last.getPosition();
+            }
+        }
+        commitWhenDurable();
+    }
+
+    /** If a state that has applied copied chunks reached its disk first, a power cut could lose the replay point. */
+    private void commitWhenDurable() {
+        long position = Math.min(copiedPosition, plan.committedPosition());
+        context.logStore().sync(scope.guard(() -> commitWholeChunks(position)));
+    }
+
+    /** Stops at a chunk without bodies. Its payouts would look sendable, and only an epoch start can mark them. */
+    private void commitWholeChunks(long position) {
+        if (position > log.getCommittedPosition() && continuesCommittedLog()) {
+            long matchingPosition = Math.min(position, findCommonPosition());
+            context.stateMachine()
+                    .commitThrough(log.findEndOfWholeChunks(log.getCommittedPosition(), matchingPosition));
+        }
+    }
+
+    private final class SourceRead implements ChunkFetcher.Sink {
+        private final String source;
+        private final Scope readScope = context.createScope();
+
+        SourceRead(String source) {
+            this.source = source;
+        }
+
+        void start(ChunkRead.Builder range) {
+            ChunkFetcher.fetch(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
+        }
+
+        @Override
+        public void accept(List<LogChunk> chunks) {
+            storePage(chunks);
+            onProgress.run();
+        }
+
+        /** Bounds the pages that wait in memory for a slow disk. */
+        @Override
+        public void awaitCapacity(Runnable requestMore) {
+            context.logStore().sync(readScope.guard(requestMore));
+        }
+
+        @Override
+        public void finish(boolean isComplete) {
+            cancelRead();
+            readNextSource();
         }
     }
 }

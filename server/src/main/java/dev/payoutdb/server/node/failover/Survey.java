@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.failover;
 
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
-import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessQuery;
@@ -112,13 +111,11 @@ final class Survey {
         return getRecentObservations().map(entry -> entry.getValue().status()).toList();
     }
 
-    /** Returns the logs of the witnesses that have answered lately. */
-    Map<String, LogSummary> getLogs() {
-        Map<String, LogSummary> logs = new TreeMap<>();
+    Map<String, WitnessStatus> getStatusesByWitness() {
+        Map<String, WitnessStatus> statuses = new TreeMap<>();
         getRecentObservations()
-                .forEach(entry ->
-                        logs.put(entry.getKey(), entry.getValue().status().getLog()));
-        return logs;
+                .forEach(entry -> statuses.put(entry.getKey(), entry.getValue().status()));
+        return statuses;
     }
 
     private Stream<Map.Entry<String, Observation>> getRecentObservations() {

@@ -1,23 +1,22 @@
 package dev.payoutdb.server.node.replication;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FetchReply;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
-import dev.payoutdb.storage.log.ShardLog;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A follower's side of replication: it pulls committed chunks from the primary, or from a peer while there is none. */
 public final class LogFetcher {
-    private static final Logger LOG = LoggerFactory.getLogger(LogFetcher.class);
+
     private static final long REPLY_TIMEOUT_MS = 1_500;
     private static final long MAX_UNAPPLIED_POSITIONS = 100_000;
 
@@ -27,6 +26,7 @@ public final class LogFetcher {
     private final ShardContext context;
     private final Scope scope;
     private final Supplier<Optional<String>> sourceSelector;
+    private final Predicate<String> isPrimary;
     private final SnapshotLoader snapshotLoader;
     private Cancellable nextFetch = () -> {};
     private boolean awaitingReply;
@@ -41,7 +41,9 @@ public final class LogFetcher {
             ShardContext context,
             Scope scope,
             SnapshotLoader snapshotLoader,
-            Supplier<Optional<String>> sourceSelector) {
+            Supplier<Optional<String>> sourceSelector,
+            Predicate<String> isPrimary) {
+        this.isPrimary = isPrimary;
         this.context = context;
         this.scope = scope;
         this.snapshotLoader = snapshotLoader;
@@ -95,8 +97,36 @@ public final class LogFetcher {
         }
     }
 
-    /** Uses any reply that continues the log, also a late one. */
+    /** Takes in a reply. Only one from the primary advances the replay point. */
     public void receive(String source, Envelope envelope) {
+        FetchReply reply = envelope.getFetchReply();
+        if (isPrimary.test(source)) {
+            useReply(source, envelope);
+            advanceReplayPoint(reply);
+        } else if (reply.getChunksCount() > 0 && reply.getPrevious().equals(context.getCommitted())) {
+            // The replay point must be durable before a state that has applied these chunks can be.
+            context.getReplayPoint().limitTo(reply.getPrevious().getPosition());
+            context.logStore().sync(scope.guard(() -> useReply(source, envelope)));
+        } else {
+            useReply(source, envelope);
+        }
+    }
+
+    /**
+     * Counts the records up to the end of {@code reply} as delivered. After a wrong suspicion, this node has copied some of them
+     * from a witness. Replication has then reached them, and need not carry them a second time.
+     */
+    private void advanceReplayPoint(FetchReply reply) {
+        if (reply.getResult() == FetchReply.Result.CHUNKS) {
+            long endPosition = reply.getChunksCount() == 0
+                    ? reply.getPrevious().getPosition()
+                    : Protos.getLastPosition(reply.getChunksList().getLast());
+            context.getReplayPoint().advanceTo(Math.min(endPosition, reply.getCommittedPosition()));
+        }
+    }
+
+    /** Uses any reply that continues the log, also a late one. */
+    private void useReply(String source, Envelope envelope) {
         FetchReply reply = envelope.getFetchReply();
         if (snapshotLoader.blocksFetches() || !reply.getPrevious().equals(context.getCommitted())) {
             return;
@@ -116,9 +146,15 @@ public final class LogFetcher {
             if (!context.stateMachine().isRepairing()) {
                 snapshotLoader.discardStagedRows();
             }
-            reply.getChunksList().forEach(this::storeChunk);
-            context.stateMachine()
-                    .commitThrough(Protos.getLastPosition(reply.getChunksList().getLast()));
+            reply.getChunksList().forEach(chunk -> ChunkWriter.storeChunk(context.getLog(), chunk));
+            long endPosition = Protos.getLastPosition(reply.getChunksList().getLast());
+            checkState(
+                    endPosition <= reply.getCommittedPosition(),
+                    "node=%s replicates position=%s, after its committed_position=%s",
+                    source,
+                    endPosition,
+                    reply.getCommittedPosition());
+            context.stateMachine().commitThrough(endPosition);
         } else if (!isLatest) {
             return;
         }
@@ -145,23 +181,5 @@ public final class LogFetcher {
         snapshotLoader
                 .getDiscardGuard()
                 .recordSearch(reply.getSearchedEpoch(), context.getLog().getCommittedPosition());
-    }
-
-    /** Keeps an own copy that has its bodies, which may be the last ones, and removes only a tail of another epoch. */
-    private void storeChunk(LogChunk chunk) {
-        ShardLog log = context.getLog();
-        long position = chunk.getFirstPosition();
-        if (position <= log.getEnd().getPosition()) {
-            if (log.getEpochAt(position) == chunk.getEpoch()) {
-                if (log.areBodiesMissing(position)) {
-                    log.replaceChunk(chunk);
-                }
-                return;
-            }
-            LOG.info("Archiving the uncommitted log tail after position={}", position - 1);
-            log.archiveAfter(position - 1);
-            log.truncateAfter(position - 1);
-        }
-        log.append(chunk);
     }
 }

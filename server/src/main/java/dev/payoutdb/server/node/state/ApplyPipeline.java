@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies consecutive chunks to a state, one slice at a time. During a backlog, other threads parse the next slices and
@@ -48,7 +47,7 @@ final class ApplyPipeline {
     private final Source source;
     private final Runnable onSliceReady;
     private final Deque<Slice> slices = new ArrayDeque<>();
-    private @Nullable OpeningReadAhead opening;
+
     private long readPosition;
     private boolean closed;
 
@@ -64,7 +63,7 @@ final class ApplyPipeline {
 
     /** Returns whether other threads are still preparing the next slice. {@code onSliceReady} runs when they are done. */
     boolean isWaiting() {
-        return (!slices.isEmpty() && !slices.getFirst().isReady) || (opening != null && opening.isWaiting());
+        return !slices.isEmpty() && !slices.getFirst().isReady;
     }
 
     /** Applies the next slice, or a part of it. The source must have unapplied chunks, and {@link #isWaiting} be false. */
@@ -80,25 +79,13 @@ final class ApplyPipeline {
         long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
         while (!slice.chunks.isEmpty() && applier.applyChunk(slice.chunks.getFirst())) {
             slice.chunks.removeFirst();
-            closeOpening();
+
             if (!slice.chunks.isEmpty() && state.tables.getDirtyBytes() >= dirtyBytesLimit) {
                 return;
             }
         }
         if (slice.chunks.isEmpty()) {
             slices.removeFirst().rows.release();
-            return;
-        }
-        if (opening == null) {
-            opening = new OpeningReadAhead(loop, state, onSliceReady);
-        }
-        opening.advance();
-    }
-
-    private void closeOpening() {
-        if (opening != null) {
-            opening.close();
-            opening = null;
         }
     }
 
@@ -146,7 +133,7 @@ final class ApplyPipeline {
     /** Drops the slices that are not applied. */
     void close() {
         closed = true;
-        closeOpening();
+
         slices.forEach(slice -> slice.rows.release());
     }
 }

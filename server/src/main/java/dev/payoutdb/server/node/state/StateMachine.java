@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Environment;
@@ -12,8 +11,6 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +31,7 @@ public final class StateMachine {
 
     private final List<Runnable> idleWaiters = new ArrayList<>();
     private ApplyPipeline pipeline;
-    private @Nullable Speculation speculation;
+
     private boolean holdsGap;
 
     /** Whether the present gap has outgrown its generation. The rest of it uses ordinary ones, to bound the heap. */
@@ -141,7 +138,7 @@ public final class StateMachine {
 
     private boolean hasUncommittedBodilessChunk(long endPosition) {
         long afterPosition = Math.max(log.getBase().getPosition(), log.getCommittedPosition());
-        return LongStream.rangeClosed(afterPosition + 1, endPosition).anyMatch(log::areBodiesMissing);
+        return log.findEndOfWholeChunks(afterPosition, endPosition) < endPosition;
     }
 
     private ApplyPipeline createPipeline() {
@@ -186,9 +183,7 @@ public final class StateMachine {
         // Listeners may commit more, and must not re-enter this method.
         applyScheduled = true;
         try {
-            if (!adoptSpeculation()) {
-                pipeline.applySlice();
-            }
+            pipeline.applySlice();
         } catch (DamagedStoreException e) {
             applyScheduled = false;
             suspendAfterDamage(e);
@@ -207,60 +202,6 @@ public final class StateMachine {
         if (applyScheduled) {
             environment.loop().schedule(0, this::applySlice);
         }
-    }
-
-    /** Starts a {@link Speculation}, and returns false if the state is too busy for one. */
-    public boolean startSpeculation() {
-        if (stopped || writing || hasBacklog() || !state.isReadable()) {
-            return false;
-        }
-        stopSpeculation();
-        Speculation started = new Speculation(
-                environment,
-                log,
-                state.getApplied(),
-                environment.getSetting(Setting.STATE_GENERATION_BYTES) * GAP_GENERATION_FACTOR);
-        speculation = started;
-        List<ShardState> copy = new ArrayList<>(1);
-        writeGeneration(() -> copy.add(state.readCopy()), () -> {
-            if (speculation == started) {
-                started.start(copy.getFirst());
-            }
-        });
-        return true;
-    }
-
-    /** Offers a chunk that is not known to be committed to the speculation, if there is one. */
-    public void speculate(LogChunk chunk) {
-        if (speculation != null) {
-            speculation.offer(chunk);
-        }
-    }
-
-    public void stopSpeculation() {
-        endSpeculation("discarded");
-    }
-
-    private void endSpeculation(String result) {
-        if (speculation != null) {
-            environment
-                    .metrics()
-                    .counter("payoutdb.node.speculations", "result", result)
-                    .increment();
-            speculation.close();
-            speculation = null;
-        }
-    }
-
-    /** Ends the speculation, because the state is about to advance, and returns whether its copy became the state. */
-    private boolean adoptSpeculation() {
-        Optional<ShardState> copy = speculation == null ? Optional.empty() : speculation.findConfirmedCopy();
-        endSpeculation(copy.isPresent() ? "adopted" : "discarded");
-        if (copy.isPresent()) {
-            state.adopt(copy.get());
-            pipeline = createPipeline();
-        }
-        return copy.isPresent();
     }
 
     private boolean hasBacklog() {
@@ -301,13 +242,9 @@ public final class StateMachine {
     }
 
     private void writeGeneration() {
-        if (!writing && !stopped) {
-            writeGeneration(() -> {}, () -> {});
+        if (writing || stopped) {
+            return;
         }
-    }
-
-    /** Writes the changed rows, and then runs {@code afterWrite} on the same thread and {@code onWritten} on the loop. */
-    private void writeGeneration(Runnable afterWrite, Runnable onWritten) {
         writing = true;
         boolean isLarge = isGenerationFull() || holdsGap;
         gapSpilled = !state.isReadable();
@@ -323,7 +260,7 @@ public final class StateMachine {
                 if (flush) {
                     store.flush();
                 }
-                afterWrite.run();
+
             } catch (DamagedStoreException e) {
                 failures.add(e);
             }
@@ -334,7 +271,7 @@ public final class StateMachine {
             if (isLarge) {
                 state.tables.dropFrozenGeneration();
             }
-            onWritten.run();
+
             finishWrite(position, flush);
         });
     }
@@ -374,7 +311,7 @@ public final class StateMachine {
 
     /** Stops applying the log, and runs {@code onIdle} once nothing uses the store, whose rows the caller then replaces. */
     public void beginReload(Runnable onIdle) {
-        stopSpeculation();
+
         pipeline.close();
         state.beginReload();
 
