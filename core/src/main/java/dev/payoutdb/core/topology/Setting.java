@@ -8,6 +8,10 @@ public enum Setting {
     HEARTBEAT_INTERVAL_MS(100, 1, 500),
     /** The extra silence that each further rank of follower waits for. */
     CANDIDATE_BACKOFF_MS(1_000, 0, 3_600_000),
+    /** A commit that takes longer is slow at any site. It must exceed each region's round trip to its second-nearest witness. */
+    SLOW_COMMIT_MS(200, 1, 3_600_000),
+    /** How long a primary must be slow before a follower takes its role. 1.5 failure timeouts apply if they are longer. */
+    SLOW_PRIMARY_TIMEOUT_MS(4_200, 1, Integer.MAX_VALUE),
     /** The least time between two group commits of a primary. */
     GROUP_COMMIT_INTERVAL_MS(3, 0, 100),
     /**

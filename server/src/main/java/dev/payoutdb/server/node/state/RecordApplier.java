@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.StoredQuarantine;
 import java.util.Iterator;
 import java.util.function.Supplier;
 
@@ -77,6 +78,7 @@ final class RecordApplier {
                     if (!ledgers.applyEpochStart(record.getEpochStart(), stamp)) {
                         return false;
                     }
+                    applyQuarantine(record.getEpochStart(), stamp);
                 }
                 case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
                 case LEDGER_UPDATE -> ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
@@ -194,6 +196,15 @@ final class RecordApplier {
                         state.getConfiguration().applyConfirmation(action.getConfirmConfiguration()));
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
+        }
+    }
+
+    private void applyQuarantine(EpochStart start, RecordStamp stamp) {
+        StoredQuarantine previous = state.tables.header.getQuarantine();
+        StoredQuarantine next = Quarantines.applyEpochStart(
+                previous, start, stamp.timestampMs(), state.getConfiguration().getNodeSites());
+        if (!next.equals(previous)) {
+            state.tables.header.setQuarantine(next);
         }
     }
 

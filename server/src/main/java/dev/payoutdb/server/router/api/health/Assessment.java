@@ -56,6 +56,7 @@ record Assessment(
         boolean isolated = processRules.checkIsolation();
         ShardRules shardRules = new ShardRules(shards, sink);
         shardRules.checkAvailability(isolated);
+        shards.forEach(shard -> DegradationRules.checkShard(shard, sink));
         processRules.addReportedConditions();
         shardRules.checkPayments(stalledShards);
         shardRules.checkOwedPayouts();

@@ -54,7 +54,7 @@ final class ShardRules {
                     shard,
                     "primary_unreachable",
                     "This router cannot reach the primary, although its followers can. Writes through this router fail.",
-                    "Send clients to another router, and repair the link. No failover starts by itself.");
+                    "Send clients to another router, and repair the link. The role moves by itself if every router reaches another node.");
         } else if (routerIsolated) {
             addProblem(
                     shard,

@@ -30,6 +30,9 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
     /** An idle follower proves its freshness once a second, and is polled twice a second. */
     private static final long MAX_PROOF_AGE_MS = 2_500;
 
+    /** A dead primary's last status precedes its death by at most this. */
+    private static final long MAX_POLL_DELAY_MS = 700;
+
     /** Asks the primaries now. A polled status is up to seconds old, and would understate the payouts at risk. */
     public static Future<List<ShardView>> readCurrent(Router router, int firstShard, int endShard) {
         List<Future<ShardView>> views = IntStream.range(firstShard, endShard)
@@ -58,19 +61,24 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         return node.reachable() && getStatus(node).getRole() == NodeStatus.Role.CANDIDATE;
     }
 
-    /** Returns whether the primary has just answered a follower, long after its last answer to this router. */
+    /** Returns whether the primary has just answered a follower, after it stopped answering this router. */
     public boolean isPrimaryHeardByFollower() {
         return nodes.stream()
                 .filter(node -> node.reachable() && getStatus(node).hasStalenessMs())
-                .filter(node -> getStatus(node).getStalenessMs() + node.statusAgeMs() <= MAX_PROOF_AGE_MS)
-                .map(follower -> getStatus(follower).getPrimary())
-                .flatMap(name ->
-                        nodes.stream().filter(node -> node.process().name().equals(name)))
-                .anyMatch(primary -> primary.status() == null || primary.statusAgeMs() > 2 * MAX_PROOF_AGE_MS);
+                .filter(node -> getProofAgeMs(node) <= MAX_PROOF_AGE_MS)
+                .anyMatch(follower -> nodes.stream()
+                        .filter(node ->
+                                node.process().name().equals(getStatus(follower).getPrimary()))
+                        .anyMatch(primary -> primary.status() == null
+                                || primary.statusAgeMs() > getProofAgeMs(follower) + MAX_POLL_DELAY_MS));
+    }
+
+    private static long getProofAgeMs(NodeReport follower) {
+        return getStatus(follower).getStalenessMs() + follower.statusAgeMs();
     }
 
     /** Returns the newest epoch whose primary any node has reported. */
-    long getEpoch() {
+    public long getEpoch() {
         return nodes.stream()
                 .mapToLong(node -> getStatus(node).getEpoch())
                 .max()

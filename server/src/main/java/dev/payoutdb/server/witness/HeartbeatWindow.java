@@ -1,0 +1,86 @@
+package dev.payoutdb.server.witness;
+
+import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.topology.Setting;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/** One shard's recent heartbeats, as a witness saw them. */
+final class HeartbeatWindow {
+    private static final int EXPECTED_COUNT = 10;
+    private static final int REQUIRED_COUNT = 6;
+    private static final long MIN_INTERVAL_MS = Setting.HEARTBEAT_INTERVAL_MS.getDefaultValue();
+    private static final long ACTIVE_TIMEOUT_MS = 10_000;
+    private static final long RATE_INTERVAL_MS = 1_000;
+
+    private record Sample(long receivedAtMs, long durationMs) {}
+
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private String primary = "";
+    private long epoch;
+    private long completedHeartbeat;
+    private long rateStartedAtMs;
+    private long rateStartPosition;
+    private long recordsPerSecond;
+
+    void recordAppend(WitnessAppend append, long nowMs) {
+        long position = append.getPrevious().getPosition();
+        if (append.getGrant().getEpoch() > epoch) {
+            epoch = append.getGrant().getEpoch();
+            primary = append.getGrant().getNode();
+            completedHeartbeat = 0;
+            rateStartedAtMs = nowMs;
+            rateStartPosition = position;
+            samples.clear();
+        }
+        if (append.getGrant().getEpoch() < epoch || append.getCompletedHeartbeat() <= completedHeartbeat) {
+            return;
+        }
+        completedHeartbeat = append.getCompletedHeartbeat();
+        // With a short heartbeat_interval_ms, a brief run between two pauses would otherwise fill the window.
+        if (samples.isEmpty() || nowMs - samples.getLast().receivedAtMs() >= MIN_INTERVAL_MS / 2) {
+            samples.addLast(new Sample(nowMs, append.getHeartbeatDurationMs()));
+        }
+        if (samples.size() > 2 * EXPECTED_COUNT) {
+            samples.removeFirst();
+        }
+        if (nowMs - rateStartedAtMs >= RATE_INTERVAL_MS) {
+            recordsPerSecond = 1_000 * Math.max(0, position - rateStartPosition) / (nowMs - rateStartedAtMs);
+            rateStartedAtMs = nowMs;
+            rateStartPosition = position;
+        }
+    }
+
+    String getPrimary() {
+        return primary;
+    }
+
+    long getRecordsPerSecond() {
+        return recordsPerSecond;
+    }
+
+    /** Returns whether a heartbeat has completed lately. The durations are defined only then. */
+    boolean isActive(long nowMs) {
+        return !samples.isEmpty() && nowMs - samples.getLast().receivedAtMs() <= ACTIVE_TIMEOUT_MS;
+    }
+
+    /** Returns the time within which 6 of the last 10 expected heartbeats completed, or the longest if fewer did. */
+    long computeDurationMs(long nowMs, long intervalMs) {
+        long windowMs = EXPECTED_COUNT * Math.max(intervalMs, MIN_INTERVAL_MS);
+        long[] durations = samples.stream()
+                .filter(sample -> nowMs - sample.receivedAtMs() <= windowMs)
+                .mapToLong(Sample::durationMs)
+                .sorted()
+                .toArray();
+        return durations.length >= REQUIRED_COUNT
+                ? durations[REQUIRED_COUNT - 1]
+                : Arrays.stream(durations).reduce(computeLatestDurationMs(nowMs, intervalMs), Math::max);
+    }
+
+    /** An idle primary reports a heartbeat's completion only with the next one, so two intervals of silence are normal. */
+    long computeLatestDurationMs(long nowMs, long intervalMs) {
+        Sample latest = samples.getLast();
+        return Math.max(latest.durationMs(), nowMs - latest.receivedAtMs() - 2 * Math.max(intervalMs, MIN_INTERVAL_MS));
+    }
+}
