@@ -162,7 +162,7 @@ final class Primary implements NodeRole, WitnessRetention {
 
     private void onResultAppended() {
         if (reconciler.isSignOffAppended()) {
-            outbox.servePullsBehindSignOff();
+            outbox.servePullsBehindSignOff(appender.listUnappliedPayouts());
         }
         commitLog.flushNow();
     }

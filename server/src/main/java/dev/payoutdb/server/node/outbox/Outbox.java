@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
@@ -137,10 +138,10 @@ public final class Outbox implements StateListener {
         servePulls();
     }
 
-    /** Lets batches share the commit of the sign-off, which the log has just before them. */
-    public void servePullsBehindSignOff() {
+    /** Lets batches share the commit of the sign-off, which the log has just before them, and that of {@code heldPayouts}. */
+    public void servePullsBehindSignOff(List<UnappliedPayout> heldPayouts) {
         if (!state.getHeader().getOutboxPaused()) {
-            appendBatches();
+            queue.offerUnapplied(heldPayouts, this::appendBatches);
         }
     }
 

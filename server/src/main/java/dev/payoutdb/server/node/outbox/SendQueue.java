@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.outbox;
 
 import com.google.common.collect.Iterables;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
@@ -27,6 +28,8 @@ final class SendQueue implements StateListener {
     private final ShardState state;
     private final RetainedRows rows;
     private final Deque<IndexEntry> fresh = new ArrayDeque<>();
+
+    private final Deque<UnappliedPayout> unapplied = new ArrayDeque<>();
 
     /** The members of batches that are appended and not yet applied. */
     private final Set<String> reservedKeys = new HashSet<>();
@@ -66,8 +69,15 @@ final class SendQueue implements StateListener {
         backlogReadPosition = Math.min(backlogReadPosition, commitPosition - 1);
     }
 
+    /** Offers {@code payouts} to the batches that {@code appendBatches} reserves. Applying a batch admits only the sendable ones. */
+    void offerUnapplied(List<UnappliedPayout> payouts, Runnable appendBatches) {
+        unapplied.addAll(payouts);
+        appendBatches.run();
+        unapplied.clear();
+    }
+
     boolean isEmpty() {
-        return fresh.isEmpty() && backlogPosition == NO_BACKLOG;
+        return unapplied.isEmpty() && fresh.isEmpty() && backlogPosition == NO_BACKLOG;
     }
 
     /** Reserves up to {@code limit} sendable payouts. New ones and the backlog each get half if both need it. */
@@ -111,6 +121,12 @@ final class SendQueue implements StateListener {
     private void reserveFresh(List<String> keys, int limit, int maxBytes) {
         while (keys.size() < limit && batchBytes < maxBytes && !fresh.isEmpty()) {
             reserveIfSendable(keys, fresh.removeFirst().idempotencyKey());
+        }
+        while (keys.size() < limit && batchBytes < maxBytes && !unapplied.isEmpty()) {
+            UnappliedPayout payout = unapplied.removeFirst();
+            reservedKeys.add(payout.idempotencyKey());
+            batchBytes += payout.bodyBytes();
+            keys.add(payout.idempotencyKey());
         }
     }
 

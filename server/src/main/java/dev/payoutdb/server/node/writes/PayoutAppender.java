@@ -16,11 +16,14 @@ import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,7 +37,7 @@ public final class PayoutAppender implements StateListener {
     private final ShardState state;
     private final CommitLog commitLog;
     private final Map<String, Claim> unappliedClaims = new HashMap<>();
-    private final Map<String, Long> unappliedPayouts = new HashMap<>();
+    private final Map<String, UnappliedPayout> unappliedPayouts = new HashMap<>();
     private final Set<String> unappliedReplacedKeys = new HashSet<>();
 
     public PayoutAppender(ShardState state, CommitLog commitLog) {
@@ -60,7 +63,15 @@ public final class PayoutAppender implements StateListener {
 
     /** Returns the position of the key's payout if it is appended and not yet applied, and otherwise 0. */
     public long getUnappliedPosition(String idempotencyKey) {
-        return unappliedPayouts.getOrDefault(idempotencyKey, 0L);
+        UnappliedPayout payout = unappliedPayouts.get(idempotencyKey);
+        return payout == null ? 0 : payout.position();
+    }
+
+    /** Returns the payouts that are appended and not yet applied, in log order. */
+    public List<UnappliedPayout> listUnappliedPayouts() {
+        return unappliedPayouts.values().stream()
+                .sorted(Comparator.comparingLong(UnappliedPayout::position))
+                .toList();
     }
 
     /** Returns why {@code request} may not replace the payout that it names. */
@@ -114,7 +125,8 @@ public final class PayoutAppender implements StateListener {
                                 .setSubmittedBy(submission.submittedBy())
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
                 body);
-        unappliedPayouts.put(request.getIdempotencyKey(), position);
+        unappliedPayouts.put(
+                request.getIdempotencyKey(), new UnappliedPayout(request.getIdempotencyKey(), position, body.size()));
         if (!request.getReplaces().isEmpty()) {
             unappliedReplacedKeys.add(request.getReplaces());
         }
