@@ -199,13 +199,9 @@ final class RequestExecutor implements AutoCloseable {
         if (kind == ApiRequest.Kind.READ) {
             return latest.withOutcome(null);
         }
-        if (latest.code().equals("idempotency_conflict")) {
-            return latest.withOutcome(Outcome.NOT_COMMITTED);
-        }
-        if (earlier != null && earlier.outcome() == Outcome.UNKNOWN) {
-            return latest.withOutcome(Outcome.UNKNOWN);
-        }
-        return latest.outcome() != null ? latest : latest.withOutcome(Outcome.UNKNOWN);
+        boolean mayBeCommitted =
+                latest.outcome() != Outcome.NOT_COMMITTED || (earlier != null && earlier.outcome() == Outcome.UNKNOWN);
+        return mayBeCommitted ? latest.withEarlierUnknownAttempt() : latest;
     }
 
     @Override

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -111,14 +110,9 @@ final class ResolveCommand extends OperatorCommand {
             SpillFile<Resolution> source, Terminal terminal, String label, Consumer<List<Resolution>> processor)
             throws IOException, InterruptedException {
         try (Progress progress = terminal.startProgress(label, answerCount)) {
-            Tasks.runAll(IntStream.range(0, CONCURRENCY).boxed().toList(), CONCURRENCY, workerIndex -> {
-                for (List<Resolution> batch = source.readNext(BATCH_SIZE);
-                        !batch.isEmpty();
-                        batch = source.readNext(BATCH_SIZE)) {
-                    processor.accept(batch);
-                    progress.advance(batch.size());
-                }
-                return workerIndex;
+            Tasks.processBatches(() -> source.readNext(BATCH_SIZE), CONCURRENCY, batch -> {
+                processor.accept(batch);
+                progress.advance(batch.size());
             });
         }
     }

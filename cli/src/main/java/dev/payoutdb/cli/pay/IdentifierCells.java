@@ -1,9 +1,9 @@
 package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.core.payout.DestinationRules;
 import dev.payoutdb.core.text.CsvCells;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Refuses identifiers that a spreadsheet has treated as numbers. A message never quotes a bank number. */
 final class IdentifierCells {
@@ -17,7 +17,6 @@ final class IdentifierCells {
 
     private static final Pattern SHORT_ROUTING_NUMBER = Pattern.compile("[1-9]\\d{4,7}");
     private static final int ABA_LENGTH = 9;
-    private static final int[] ABA_WEIGHTS = {3, 7, 1};
 
     private IdentifierCells() {}
 
@@ -57,11 +56,7 @@ final class IdentifierCells {
             return;
         }
         String padded = "0".repeat(ABA_LENGTH - routingNumber.length()) + routingNumber;
-        if (IntStream.range(0, ABA_LENGTH)
-                                .map(index -> (padded.charAt(index) - '0') * ABA_WEIGHTS[index % ABA_WEIGHTS.length])
-                                .sum()
-                        % 10
-                == 0) {
+        if (DestinationRules.isAbaNumber(padded)) {
             throw new InvalidRowException(
                     "routing_number has %d digits instead of 9, so a spreadsheet has dropped its leading zeros, and perhaps those of account_number."
                                     .formatted(routingNumber.length())

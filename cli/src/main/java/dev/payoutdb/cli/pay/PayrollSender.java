@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +29,6 @@ final class PayrollSender {
 
     /** {@code mayBeCommitted} says that an earlier attempt had an unknown outcome. */
     private record OpenRow(PayrollRow row, boolean mayBeCommitted) {}
-
-    private interface BatchSource {
-        List<OpenRow> readBatch() throws IOException;
-    }
 
     private final Function<List<PayoutRequest>, List<Result>> attempt;
     private final RowResults results;
@@ -87,20 +82,18 @@ final class PayrollSender {
     }
 
     /** Returns the rows that need another pass. */
-    private SpillFile<OpenRow> sendPass(BatchSource source, int concurrency) throws IOException, InterruptedException {
+    private SpillFile<OpenRow> sendPass(Tasks.BatchSource<OpenRow> source, int concurrency)
+            throws IOException, InterruptedException {
         SpillFile<OpenRow> deferredRows = new SpillFile<>(new OpenRowCodec());
-        Tasks.runAll(IntStream.range(0, concurrency).boxed().toList(), concurrency, workerIndex -> {
-            for (List<OpenRow> batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
-                Problem cause = stopCause;
-                List<Result> batchResults = cause == null
-                        ? attempt.apply(
-                                batch.stream().map(open -> open.row().request()).toList())
-                        : Collections.nCopies(batch.size(), new Result(null, cause.withOutcome(Outcome.NOT_COMMITTED)));
-                if (recordResults(batch, batchResults, deferredRows) == 0) {
-                    Thread.sleep(RETRY_DELAY);
-                }
+        Tasks.processBatches(source, concurrency, batch -> {
+            Problem cause = stopCause;
+            List<Result> batchResults = cause == null
+                    ? attempt.apply(
+                            batch.stream().map(open -> open.row().request()).toList())
+                    : Collections.nCopies(batch.size(), new Result(null, cause.withOutcome(Outcome.NOT_COMMITTED)));
+            if (recordResults(batch, batchResults, deferredRows) == 0) {
+                Thread.sleep(RETRY_DELAY);
             }
-            return workerIndex;
         });
         return deferredRows;
     }
@@ -113,8 +106,8 @@ final class PayrollSender {
             OpenRow open = batch.get(index);
             Result result = batchResults.get(index);
             Problem error = result.error();
-            if (error != null && open.mayBeCommitted() && !error.code().equals("idempotency_conflict")) {
-                error = error.withOutcome(Outcome.UNKNOWN);
+            if (error != null && open.mayBeCommitted()) {
+                error = error.withEarlierUnknownAttempt();
             }
             if (error != null && stopCause == null && endsJob(error)) {
                 stopCause = error;

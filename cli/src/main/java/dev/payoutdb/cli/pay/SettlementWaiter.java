@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,23 +45,18 @@ final class SettlementWaiter {
     Map<String, Map<String, Sum>> awaitSettlement(Payroll payroll, Progress progress)
             throws IOException, InterruptedException {
         payroll.rewindRows();
-        Tasks.runAll(IntStream.range(0, CONCURRENCY).boxed().toList(), CONCURRENCY, workerIndex -> {
-            for (List<PayrollRow> batch = payroll.readRows(BATCH_SIZE);
-                    !batch.isEmpty();
-                    batch = payroll.readRows(BATCH_SIZE)) {
-                List<OpenRow> openRows = pollRows(batch.stream()
-                        .map(row -> new OpenRow(row, row.request().idempotencyKey()))
-                        .toList());
-                while (!openRows.isEmpty()) {
-                    Thread.sleep(POLL_INTERVAL);
-                    if (System.nanoTime() - lastProgressAtNanos >= timeout.toNanos()) {
-                        isTimedOut = true;
-                    }
-                    openRows = pollRows(openRows);
+        Tasks.processBatches(() -> payroll.readRows(BATCH_SIZE), CONCURRENCY, batch -> {
+            List<OpenRow> openRows = pollRows(batch.stream()
+                    .map(row -> new OpenRow(row, row.request().idempotencyKey()))
+                    .toList());
+            while (!openRows.isEmpty()) {
+                Thread.sleep(POLL_INTERVAL);
+                if (System.nanoTime() - lastProgressAtNanos >= timeout.toNanos()) {
+                    isTimedOut = true;
                 }
-                progress.advance(batch.size());
+                openRows = pollRows(openRows);
             }
-            return workerIndex;
+            progress.advance(batch.size());
         });
         return sumsByResult;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -18,6 +19,27 @@ public final class Tasks {
     /** A function that may block. */
     public interface Task<T, R> {
         R run(T input) throws IOException, InterruptedException;
+    }
+
+    /** A thread-safe source, which returns an empty batch at its end. */
+    public interface BatchSource<T> {
+        List<T> readBatch() throws IOException;
+    }
+
+    /** A consumer that may block. */
+    public interface BatchProcessor<T> {
+        void processBatch(List<T> batch) throws IOException, InterruptedException;
+    }
+
+    /** Passes every batch of {@code source} to {@code processor}, on {@code threadCount} threads. */
+    public static <T> void processBatches(BatchSource<T> source, int threadCount, BatchProcessor<T> processor)
+            throws IOException, InterruptedException {
+        runAll(Collections.nCopies(threadCount, source), threadCount, _ -> {
+            for (List<T> batch = source.readBatch(); !batch.isEmpty(); batch = source.readBatch()) {
+                processor.processBatch(batch);
+            }
+            return source;
+        });
     }
 
     /** Returns the results of {@code task} in the order of {@code inputs}. The first failure cancels the rest, and is thrown. */

@@ -31,6 +31,11 @@ public record Problem(
         return status == 0 || "invalid_reply".equals(code);
     }
 
+    /** Returns this problem of a retry whose earlier attempt may have committed. Only a conflict proves that it has not. */
+    public Problem withEarlierUnknownAttempt() {
+        return withOutcome("idempotency_conflict".equals(code) ? Outcome.NOT_COMMITTED : Outcome.UNKNOWN);
+    }
+
     public Problem withOutcome(@Nullable Outcome newOutcome) {
         return new Problem(status, code, detail, newOutcome, field, ledgerId);
     }

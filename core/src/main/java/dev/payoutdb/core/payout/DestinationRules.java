@@ -12,7 +12,7 @@ import org.apache.commons.validator.routines.checkdigit.ABANumberCheckDigit;
  * Refuses destinations that are certainly wrong. It checks the formats that identify themselves, IBANs and US routing numbers,
  * and accepts any other country's.
  */
-final class DestinationRules {
+public final class DestinationRules {
     private static final String ROUTING_FIELD = "destination.routing_number";
     private static final String ACCOUNT_FIELD = "destination.account_number";
     private static final String HOLDER_FIELD = "destination.holder_name";
@@ -115,7 +115,8 @@ final class DestinationRules {
                 : digits.length() >= ABA_LENGTH - 1 && digits.length() == routingNumber.length();
     }
 
-    private static boolean isAbaNumber(String number) {
+    /** Returns whether {@code number} is a US routing number with a correct check digit. */
+    public static boolean isAbaNumber(String number) {
         return number.length() == ABA_LENGTH && ABANumberCheckDigit.ABAN_CHECK_DIGIT.isValid(number);
     }
 }
