@@ -54,6 +54,8 @@ paths:
         itself, and divide it into ranges of `commit.position`.
       parameters:
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/CreatedSince'
+        - $ref: '#/components/parameters/CreatedBefore'
         - $ref: '#/components/parameters/PayRunFilter'
         - $ref: '#/components/parameters/OwedFilter'
         - $ref: '#/components/parameters/ConflictFilter'
@@ -85,6 +87,8 @@ paths:
       summary: Export payouts across shards
       parameters:
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/CreatedSince'
+        - $ref: '#/components/parameters/CreatedBefore'
         - $ref: '#/components/parameters/PayRunFilter'
         - $ref: '#/components/parameters/OwedFilter'
         - $ref: '#/components/parameters/ConflictFilter'
@@ -732,6 +736,8 @@ paths:
         - $ref: '#/components/parameters/LedgerId'
         - $ref: '#/components/parameters/StatusFilter'
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/CreatedSince'
+        - $ref: '#/components/parameters/CreatedBefore'
         - $ref: '#/components/parameters/ExportFormat'
         - $ref: '#/components/parameters/SessionToken'
       responses:
@@ -751,6 +757,8 @@ paths:
           schema: {type: string}
         - $ref: '#/components/parameters/StatusFilter'
         - $ref: '#/components/parameters/StateFilter'
+        - $ref: '#/components/parameters/CreatedSince'
+        - $ref: '#/components/parameters/CreatedBefore'
         - $ref: '#/components/parameters/ExportFormat'
         - $ref: '#/components/parameters/SessionToken'
       responses:
@@ -1131,6 +1139,10 @@ components:
     OwedFilter: {name: owed, in: query, description: Only payouts with `owed`., schema: {type: boolean, default: false}}
     ConflictFilter:
       {name: conflict, in: query, description: Only payouts with `conflict`., schema: {type: boolean, default: false}}
+    CreatedSince:
+      {name: created_since, in: query, description: Only payouts created at or after this time., schema: {type: string, format: date-time}}
+    CreatedBefore:
+      {name: created_before, in: query, description: Only payouts created before this time., schema: {type: string, format: date-time}}
     StateFilter: {name: state, in: query, schema: {$ref: '#/components/schemas/PayoutState'}}
     StatusFilter: {name: status, in: query, schema: {$ref: '#/components/schemas/GapStatus'}}
     ExportFormat: {name: format, in: query, schema: {type: string, enum: [csv, jsonl], default: csv}}

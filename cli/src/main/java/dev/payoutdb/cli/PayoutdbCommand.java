@@ -21,6 +21,7 @@ import dev.payoutdb.cli.operator.CancelCommand;
 import dev.payoutdb.cli.operator.ChangesCommand;
 import dev.payoutdb.cli.operator.ConfigurationCommand;
 import dev.payoutdb.cli.operator.ConflictCommand;
+import dev.payoutdb.cli.operator.ExportCommand;
 import dev.payoutdb.cli.operator.LedgerCommand;
 import dev.payoutdb.cli.operator.OutboxCommand;
 import dev.payoutdb.cli.operator.PayRunCommand;
@@ -74,6 +75,7 @@ public final class PayoutdbCommand {
             LedgerCommand.class,
             UncertainCommand.class,
             ConflictCommand.class,
+            ExportCommand.class,
             PayoutCommand.class,
             OutboxCommand.class,
             ConfigurationCommand.class,

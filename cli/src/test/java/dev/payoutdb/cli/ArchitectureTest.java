@@ -92,6 +92,18 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    @Test
+    void productionCommandsDoNotDependOnTheTestbed() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "..cli.audit..", "..cli.csv..", "..cli.deployment..", "..cli.operator..", "..cli.pay..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.payoutdb.testbed..")
+                .check(CLASSES);
+    }
+
     /** The kinds of process meet only in the messages of {@code core}, and in {@code process}, which starts them. */
     @Test
     void processKindsDoNotDependOnEachOther() {

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -165,6 +166,7 @@ class IncidentIT extends AbstractCommandTest {
     }
 
     private void findPlantedDifferences() throws Exception {
+        String startTime = Instant.now().toString();
         callProvider("PUT", "/v1/settings", "{\"lost_request_probability\": 1.0}");
         runCommand(0, "pay", writePayroll("lost", 1));
         awaitShard(shard -> Long.valueOf(1).equals(shard.uncertainCount()));
@@ -186,6 +188,20 @@ class IncidentIT extends AbstractCommandTest {
                 .containsExactly("duplicate", "receipt_without_payout", "paid_without_receipt", "differing_amount");
         assertThat(report.get("currencies").findValuesAsText("difference_minor"))
                 .containsExactly("5", "1");
+
+        // The payout gap-0 is older than the range, and only its second arrival is in it.
+        JsonNode rangeReport = runCommand(4, "audit", "--json", "--settle-timeout=0", "--since", startTime)
+                .parseJson();
+        assertThat(rangeReport.get("findings").findValuesAsText("kind"))
+                .isEqualTo(report.get("findings").findValuesAsText("kind"));
+        assertThat(rangeReport.get("payout_count").asInt()).isEqualTo(2);
+        assertThat(runCommand(0, "export", "--since", startTime, "--output", export)
+                        .output())
+                .contains("Wrote 1 payouts");
+        assertThat(runCommand(0, "export", "--before", startTime, "--output", export)
+                        .output())
+                .contains("Wrote 2,518 payouts");
+        assertThat(runCommand(2, "audit", "--since=15/01/2027").errorOutput()).contains("is neither a date");
     }
 
     private String writePayroll(String name, int rowCount) throws IOException {

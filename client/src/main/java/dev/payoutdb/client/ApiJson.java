@@ -49,6 +49,11 @@ public final class ApiJson {
     }
 
     @SuppressWarnings("TypeParameterUnusedInFormals") // JavaType, unlike Class, has no type parameter.
+    /** Decodes {@code json}, and ignores the fields that {@code type} lacks. */
+    public static <T> T decode(byte[] json, Class<T> type) throws IOException {
+        return decode(json, createType(type));
+    }
+
     static <T> T decode(byte[] json, JavaType type) throws IOException {
         return MAPPER.readValue(json, type);
     }

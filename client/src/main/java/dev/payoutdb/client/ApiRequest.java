@@ -1,5 +1,6 @@
 package dev.payoutdb.client;
 
+import dev.payoutdb.client.model.TimeRange;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -43,5 +44,10 @@ record ApiRequest(Kind kind, String target, @Nullable Object body, ReplyCheck re
         return value == null
                 ? target
                 : target + (target.contains("?") ? '&' : '?') + name + '=' + encode(value.toString());
+    }
+
+    /** Returns {@code target} with the filter for payouts that were created in {@code range}. */
+    static String addCreationRange(String target, TimeRange range) {
+        return addParameter(addParameter(target, "created_since", range.since()), "created_before", range.before());
     }
 }

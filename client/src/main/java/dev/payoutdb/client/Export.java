@@ -1,6 +1,7 @@
 package dev.payoutdb.client;
 
 import dev.payoutdb.client.model.ExportSummary;
+import dev.payoutdb.client.model.TimeRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,6 +22,11 @@ public final class Export {
     Export(RequestExecutor executor, String target) {
         this.executor = executor;
         this.target = target;
+    }
+
+    /** Narrows the export to the payouts that were created in {@code range}. Its cost follows the range. */
+    public Export selectCreatedIn(TimeRange range) {
+        return new Export(executor, ApiRequest.addCreationRange(target, range));
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.payoutdb.client;
 import dev.payoutdb.client.model.Page;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -36,10 +37,19 @@ public final class Listing<T> {
 
     /** Returns the items, and requests each page when the stream reaches it. */
     public Stream<T> stream() {
+        return streamPages(STREAM_PAGE_SIZE);
+    }
+
+    /** Returns the first item, and requests no other. */
+    public Optional<T> findFirst() {
+        return streamPages(1).findFirst();
+    }
+
+    private Stream<T> streamPages(int limit) {
         return Stream.iterate(
-                        getPage(null, STREAM_PAGE_SIZE),
+                        getPage(null, limit),
                         Objects::nonNull,
-                        page -> page.nextCursor() == null ? null : getPage(page.nextCursor(), STREAM_PAGE_SIZE))
+                        page -> page.nextCursor() == null ? null : getPage(page.nextCursor(), limit))
                 .flatMap(page -> page.data().stream());
     }
 

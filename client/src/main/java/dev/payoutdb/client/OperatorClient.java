@@ -16,6 +16,7 @@ import dev.payoutdb.client.model.ReceiptStatus;
 import dev.payoutdb.client.model.Resolution;
 import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.client.model.Site;
+import dev.payoutdb.client.model.TimeRange;
 import dev.payoutdb.client.model.UnexplainedReceipt;
 import java.io.InputStream;
 import java.time.Duration;
@@ -62,7 +63,13 @@ public final class OperatorClient {
 
     /** Lists payouts by shard, and in log order. A null filter matches all. */
     public Listing<Payout> listPayouts(@Nullable Integer shard, @Nullable PayoutState state) {
-        return createListing(ApiRequest.addParameter("/v1/payouts", "state", state), shard, Payout.class);
+        return listPayouts(shard, state, TimeRange.ALL);
+    }
+
+    /** Lists the payouts that were created in {@code range}, at a cost that follows the range. */
+    public Listing<Payout> listPayouts(@Nullable Integer shard, @Nullable PayoutState state, TimeRange range) {
+        String target = ApiRequest.addCreationRange("/v1/payouts", range);
+        return createListing(ApiRequest.addParameter(target, "state", state), shard, Payout.class);
     }
 
     /**

@@ -2,8 +2,12 @@ package dev.payoutdb.client;
 
 import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.PayoutState;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the receipt log of a provider that has the simulated provider's API. It cannot submit. */
@@ -16,6 +20,7 @@ public final class ProviderClient implements AutoCloseable {
      * @param result {@code PAID} or {@code DECLINED}
      * @param invalidReason empty for a valid receipt. An invalid one has only its ID and its key, either of which may be empty.
      * @param isReturn whether the money of an earlier receipt came back. The result is then {@code DECLINED}.
+     * @param receivedAt the provider's text, which may be empty
      */
     public record Receipt(
             String receiptId,
@@ -25,7 +30,17 @@ public final class ProviderClient implements AutoCloseable {
             String currency,
             PayoutState result,
             String invalidReason,
-            boolean isReturn) {}
+            boolean isReturn,
+            String receivedAt) {
+        /** Returns the time of the arrival, unless the provider gave none in RFC 3339. */
+        public Optional<Instant> findReceivedAt() {
+            try {
+                return Optional.of(OffsetDateTime.parse(receivedAt).toInstant());
+            } catch (DateTimeParseException error) {
+                return Optional.empty();
+            }
+        }
+    }
 
     record Receipts(List<Receipt> receipts) {}
 

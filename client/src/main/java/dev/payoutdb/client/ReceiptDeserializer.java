@@ -32,6 +32,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         String accountId = "";
         String currency = "";
         String result = "";
+        String receivedAt = "";
         long amountMinor = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
@@ -41,6 +42,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
                 case "account_id" -> accountId = readText(parser);
                 case "currency" -> currency = readText(parser);
                 case "result" -> result = readText(parser);
+                case "received_at" -> receivedAt = readText(parser);
                 case "amount_minor" -> amountMinor = readLong(parser);
                 default -> {}
             }
@@ -61,18 +63,19 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
             invalidReason = "result is neither paid nor declined";
         } else {
             PayoutState state = result.equals("paid") ? PayoutState.PAID : PayoutState.DECLINED;
-            return new Receipt(receiptId, key, accountId, amountMinor, currency, state, "", result.equals("returned"));
+            return new Receipt(
+                    receiptId, key, accountId, amountMinor, currency, state, "", result.equals("returned"), receivedAt);
         }
-        return createInvalidReceipt(receiptId, key, invalidReason);
+        return createInvalidReceipt(receiptId, key, invalidReason, receivedAt);
     }
 
     @Override
     public Receipt getNullValue(DeserializationContext context) {
-        return createInvalidReceipt("", "", "it is not a JSON object");
+        return createInvalidReceipt("", "", "it is not a JSON object", "");
     }
 
-    private static Receipt createInvalidReceipt(String receiptId, String key, String reason) {
-        return new Receipt(receiptId, key, "", 0, "", PayoutState.UNCERTAIN, reason, false);
+    private static Receipt createInvalidReceipt(String receiptId, String key, String reason, String receivedAt) {
+        return new Receipt(receiptId, key, "", 0, "", PayoutState.UNCERTAIN, reason, false, receivedAt);
     }
 
     /** Returns an empty string for null, a structure, or a value that is too long. */

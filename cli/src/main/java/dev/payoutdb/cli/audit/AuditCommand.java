@@ -1,9 +1,9 @@
 package dev.payoutdb.cli.audit;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.LocalClusterAccess;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
@@ -11,13 +11,13 @@ import dev.payoutdb.cli.support.SpillPartitions;
 import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.cli.support.TimeRangeOptions;
 import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.ProviderClient;
-import dev.payoutdb.client.model.Shard;
+import dev.payoutdb.client.model.TimeRange;
 import dev.payoutdb.core.text.CsvCells;
-import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -27,13 +27,14 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Balances the database against the provider's log. */
 @Command(
         name = "audit",
         description =
-                "Balance every payout against the provider's whole log, for each currency. Exits with 4 if they differ, or if a payout needs an operator.")
+                "Balance the payouts against the provider's log, for each currency. Exits with 4 if they differ, or if a payout needs an operator.")
 public final class AuditCommand extends OperatorCommand {
     @Option(
             names = "--provider-url",
@@ -65,6 +66,9 @@ public final class AuditCommand extends OperatorCommand {
     @Option(names = "--report", paramLabel = "F", description = "Write every finding to this CSV file.")
     private @Nullable Path reportPath;
 
+    @Mixin
+    private TimeRangeOptions times;
+
     @Override
     protected boolean isLongRunning() {
         return true;
@@ -74,23 +78,28 @@ public final class AuditCommand extends OperatorCommand {
     protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
             throws IOException, InterruptedException {
         checkUsage(settleTimeoutSeconds >= 0, "--settle-timeout must be at least 0");
+        TimeRange range = times.getRange();
         ClientOptions providerOptions = createProviderOptions();
-        List<Shard> shards = operator.listShards();
-        // The nodes' counts also size the partitions of a shard that has no primary at the moment.
-        long expectedRecordCount = 2
-                * shards.stream()
-                        .mapToLong(shard -> shard.nodes().stream()
-                                .mapToLong(node -> requireNonNullElse(node.payoutCount(), 0L))
-                                .max()
-                                .orElse(0))
-                        .sum();
         AuditReport report;
         try (ProviderClient provider = new ProviderClient(providerOptions);
-                PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath);
-                SpillPartitions<AuditRecord> partitions =
-                        new SpillPartitions<>(expectedRecordCount, AuditRecord.CODEC)) {
+                PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
+            report = runAudit(
+                    new HttpAuditSources(client, provider, new ForeignReceipts(operator)), range, reportFile, terminal);
+            if (reportFile != null) {
+                reportFile.commit();
+            }
+        }
+        printReport(report, terminal);
+        return report.balanced() ? ExitCodes.OK : ExitCodes.ATTENTION;
+    }
+
+    private AuditReport runAudit(
+            HttpAuditSources sources, TimeRange range, @Nullable PendingFile reportFile, Terminal terminal)
+            throws IOException, InterruptedException {
+        long expectedRecordCount = 2 * sources.estimatePayoutCount(range);
+        try (SpillPartitions<AuditRecord> partitions = new SpillPartitions<>(expectedRecordCount, AuditRecord.CODEC)) {
             Auditor auditor = new Auditor(
-                    new HttpAuditSources(client, provider, new ForeignReceipts(operator)),
+                    range.equals(TimeRange.ALL) ? sources : new TimeRangeAuditSources(sources, range),
                     Duration.ofSeconds(settleTimeoutSeconds),
                     partitions);
             try (Progress progress = terminal.startProgress("Reading payouts and receipts", expectedRecordCount)) {
@@ -99,7 +108,7 @@ public final class AuditCommand extends OperatorCommand {
             writeLine(
                     reportFile, CsvCells.BYTE_ORDER_MARK + CsvCells.formatRow("finding", "idempotency_key", "detail"));
             try (Progress progress = terminal.startProgress("Comparing", expectedRecordCount)) {
-                report = auditor.compareRecords(
+                return auditor.compareRecords(
                         finding -> writeLine(
                                 reportFile,
                                 CsvCells.formatRow(
@@ -108,12 +117,7 @@ public final class AuditCommand extends OperatorCommand {
                                         CsvCells.quoteText(finding.detail()))),
                         progress);
             }
-            if (reportFile != null) {
-                reportFile.commit();
-            }
         }
-        printReport(report, terminal);
-        return report.balanced() ? ExitCodes.OK : ExitCodes.ATTENTION;
     }
 
     private ClientOptions createProviderOptions() throws IOException {
@@ -123,7 +127,7 @@ public final class AuditCommand extends OperatorCommand {
                     List.of(providerUrl),
                     readToken(providerTokenFile, "--provider-token-file", "PAYOUTDB_PROVIDER_TOKEN"));
         } else {
-            ClusterFile cluster = readClusterFile();
+            LocalClusterAccess cluster = readClusterFile();
             checkUsage(cluster != null, "--url needs --provider-url");
             options = new ClientOptions(
                     List.of(URI.create(requireNonNull(cluster).providerUrl())), cluster.providerToken());

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The two sides of an audit. Every method is called from several threads. */
 interface AuditSources {
+    /** Returns whether the scans have every receipt of each key. Otherwise the others must be looked up. */
+    default boolean scansWholeLog() {
+        return true;
+    }
+
     /** Reads every payout that is committed before the call, each once. It calls {@code pageConsumer} from several threads. */
     void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException;
 

@@ -88,6 +88,10 @@ final class Auditor {
             Map<String, KeyRecords> keys = HashMap.newHashMap(records.size());
             records.forEach(record ->
                     keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
+            if (!sources.scansWholeLog()) {
+                // A second arrival or a return may be in another part of the log.
+                lookUpReceipts(keys, splitKeys(keys.values(), KeyRecords::hasValidRecord));
+            }
             settleKeys(keys, deadlineNanos);
             followReplacements(keys.values());
             report.addKeys(keys.values());
@@ -97,22 +101,20 @@ final class Auditor {
         return report.build();
     }
 
+    private void lookUpReceipts(Map<String, KeyRecords> keys, List<List<String>> batches) {
+        for (List<String> batch : batches) {
+            sources.lookUpReceipts(batch)
+                    .forEach(receipt -> requireNonNull(keys.get(receipt.key())).addIfAbsent(receipt));
+        }
+    }
+
     /** Reads the older side of each unsettled key again, at least once. */
     private void settleKeys(Map<String, KeyRecords> keys, long deadlineNanos) throws InterruptedException {
         List<KeyRecords> unsettledKeys = selectUnsettled(keys.values());
         while (!unsettledKeys.isEmpty()) {
             boolean isLastRound = System.nanoTime() - deadlineNanos >= 0;
-            for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isReceiptMissing)) {
-                sources.lookUpReceipts(batch)
-                        .forEach(receipt ->
-                                requireNonNull(keys.get(receipt.key())).add(receipt));
-            }
-            for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isReturnMissing)) {
-                sources.lookUpReceipts(batch).stream()
-                        .filter(AuditRecord::isReturn)
-                        .forEach(receipt ->
-                                requireNonNull(keys.get(receipt.key())).add(receipt));
-            }
+            lookUpReceipts(
+                    keys, splitKeys(unsettledKeys, records -> records.isReceiptMissing() || records.isReturnMissing()));
             for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isPayoutBehind)) {
                 sources.lookUpPayouts(batch).forEach(payout -> requireNonNull(keys.get(payout.key())).payout = payout);
             }
@@ -155,7 +157,7 @@ final class Auditor {
                 .toList();
     }
 
-    private static List<List<String>> splitKeys(List<KeyRecords> keys, Predicate<KeyRecords> filter) {
+    private static List<List<String>> splitKeys(Collection<KeyRecords> keys, Predicate<KeyRecords> filter) {
         return Lists.partition(
                 keys.stream().filter(filter).map(records -> records.key).toList(), LOOKUP_SIZE);
     }

@@ -1,13 +1,17 @@
 package dev.payoutdb.cli.audit;
 
 import dev.payoutdb.cli.support.PayoutLookup;
+import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutScan;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.ProviderClient;
+import dev.payoutdb.client.model.TimeRange;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,28 +20,73 @@ record HttpAuditSources(PayoutdbClient client, ProviderClient provider, ForeignR
         implements AuditSources {
     @Override
     public void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException {
+        scanPayouts(TimeRange.ALL, pageConsumer);
+    }
+
+    void scanPayouts(TimeRange times, Consumer<List<AuditRecord>> pageConsumer)
+            throws IOException, InterruptedException {
         OperatorClient operator = client.createOperatorClient();
         PayoutScan scan = operator.openPayoutScan();
-        RangeScan.scanShards(
-                operator::listShards,
-                range -> scan.listRange(range.shard(), range.afterPosition(), range.throughPosition())
+        RangeScan.scanShards(operator.listShards(), new RangeScan.Source() {
+            @Override
+            public Optional<Long> findNextPosition(int shard, long afterPosition) {
+                return findPosition(scan, shard, afterPosition, times);
+            }
+
+            @Override
+            public void readRange(RangeScan.Range range) {
+                scan.listRange(range.shard(), range.afterPosition(), range.throughPosition(), times)
                         .forEachPage(
                                 Listing.PAYOUT_PAGE_SIZE,
                                 page -> pageConsumer.accept(page.stream()
                                         .map(AuditRecord::fromPayout)
-                                        .toList())));
+                                        .toList()));
+            }
+        });
         scan.verifyPositions();
+    }
+
+    /** Returns about how many payouts were created in {@code times}. */
+    long estimatePayoutCount(TimeRange times) throws IOException, InterruptedException {
+        OperatorClient operator = client.createOperatorClient();
+        PayoutScan scan = operator.openPayoutScan();
+        return Tasks.runAll(
+                        operator.listShards(),
+                        RangeScan.MAX_READER_COUNT,
+                        shard -> RangeScan.estimatePayoutCount(
+                                shard,
+                                new RangeScan.Range(
+                                        shard.shard(),
+                                        times.since() == null ? 0 : locateTime(scan, shard.shard(), times.since()),
+                                        times.before() == null
+                                                ? Long.MAX_VALUE
+                                                : locateTime(scan, shard.shard(), times.before()))))
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    private static long locateTime(PayoutScan scan, int shard, Instant time) {
+        return findPosition(scan, shard, 0, new TimeRange(time, null)).orElse(Long.MAX_VALUE);
+    }
+
+    private static Optional<Long> findPosition(PayoutScan scan, int shard, long afterPosition, TimeRange times) {
+        return scan.listRange(shard, afterPosition, Long.MAX_VALUE, times)
+                .findFirst()
+                .map(payout -> payout.commit().position());
     }
 
     @Override
     public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
         provider.listReceipts(afterReceiptId)
-                .forEachPage(
-                        Listing.MAX_PAGE_SIZE,
-                        page -> pageConsumer.accept(page.stream()
-                                .filter(receipt -> !foreignReceipts.contains(receipt))
-                                .map(AuditRecord::fromReceipt)
-                                .toList()));
+                .forEachPage(Listing.MAX_PAGE_SIZE, page -> pageConsumer.accept(convertReceipts(page)));
+    }
+
+    List<AuditRecord> convertReceipts(List<ProviderClient.Receipt> receipts) {
+        return receipts.stream()
+                .filter(receipt -> !foreignReceipts.contains(receipt))
+                .map(AuditRecord::fromReceipt)
+                .toList();
     }
 
     @Override

@@ -43,6 +43,17 @@ final class KeyRecords {
         }
     }
 
+    /** Adds a valid receipt from a lookup, unless the scan or an earlier lookup has found it. */
+    void addIfAbsent(AuditRecord receipt) {
+        if (receipt.isReturn() || !receipts.contains(receipt)) {
+            add(receipt);
+        }
+    }
+
+    boolean hasValidRecord() {
+        return payout != null || bankReturn != null || !receipts.isEmpty();
+    }
+
     /** Returns whether a receipt exists that the payout, when it was read, did not reflect yet. */
     boolean isPayoutBehind() {
         return !receipts.isEmpty()

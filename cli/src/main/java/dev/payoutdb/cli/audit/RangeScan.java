@@ -6,12 +6,8 @@ import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.model.Shard;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.Optional;
 
 /** Divides the shards' logs into ranges of positions, and reads them in parallel, because a page costs two round trips. */
 final class RangeScan {
@@ -19,52 +15,84 @@ final class RangeScan {
     /** A primary lists pages on the thread that commits, so each further reader delays its writes. */
     private static final int READERS_PER_SHARD = 6;
 
-    private static final int MAX_READER_COUNT = 24;
+    static final int MAX_READER_COUNT = 24;
+    private static final int RANGES_PER_ROUND = 60;
 
     record Range(int shard, long afterPosition, long throughPosition) {}
+
+    /** The payouts that match a filter. It is called from several threads. */
+    interface Source {
+        /** Returns the position of the shard's first match after {@code afterPosition}. */
+        Optional<Long> findNextPosition(int shard, long afterPosition);
+
+        void readRange(Range range);
+    }
 
     private RangeScan() {}
 
     /**
-     * Passes ranges that cover every position once to {@code rangeReader}. The reported positions only size them. What is
-     * committed during one round is divided in the next, and the last range of a shard has no end.
+     * Reads every match of {@code source} once. The reported positions only size the
+     * ranges, and the last range of a shard has no end.
      */
-    static void scanShards(Supplier<List<Shard>> shardLister, Consumer<Range> rangeReader)
-            throws IOException, InterruptedException {
-        Map<Integer, Long> afterPositions = new HashMap<>();
-        int previousRangeCount = Integer.MAX_VALUE;
-        boolean isLastRound;
-        do {
-            List<Shard> shards = shardLister.get();
-            List<Range> ranges = new ArrayList<>();
-            shards.forEach(shard -> addRanges(shard, afterPositions, ranges));
-            int readerCount = Math.min(MAX_READER_COUNT, READERS_PER_SHARD * shards.size());
-            isLastRound = ranges.size() <= readerCount || ranges.size() >= previousRangeCount;
-            previousRangeCount = ranges.size();
-            if (isLastRound) {
-                afterPositions.forEach((shard, position) -> ranges.add(new Range(shard, position, Long.MAX_VALUE)));
-            }
-            // This order spreads the readers over the shards.
-            ranges.sort(Comparator.comparingLong(Range::afterPosition));
-            Tasks.runAll(ranges, readerCount, range -> {
-                rangeReader.accept(range);
-                return range;
-            });
-        } while (!isLastRound);
+    static void scanShards(List<Shard> shards, Source source) throws IOException, InterruptedException {
+        int readerCount = Math.clamp(MAX_READER_COUNT / shards.size(), 1, READERS_PER_SHARD);
+        Tasks.runAll(shards, MAX_READER_COUNT, shard -> {
+            scanShard(shard, readerCount, source);
+            return shard;
+        });
     }
 
-    private static void addRanges(Shard shard, Map<Integer, Long> afterPositions, List<Range> ranges) {
-        long endPosition = 0;
-        long payoutCount = 1;
-        for (Shard.Node node : shard.nodes()) {
-            endPosition = Math.max(endPosition, requireNonNullElse(node.appliedPosition(), 0L));
-            payoutCount = Math.max(payoutCount, requireNonNullElse(node.payoutCount(), 0L));
+    /** Each round starts at the next match, so that positions outside a time range cost nothing. */
+    private static void scanShard(Shard shard, int readerCount, Source source)
+            throws IOException, InterruptedException {
+        long afterPosition = 0;
+        while (afterPosition != Long.MAX_VALUE) {
+            Optional<Long> next = source.findNextPosition(shard.shard(), afterPosition);
+            if (next.isEmpty()) {
+                return;
+            }
+            List<Range> ranges = createRanges(shard, next.get() - 1);
+            Tasks.runAll(ranges, readerCount, range -> {
+                source.readRange(range);
+                return range;
+            });
+            afterPosition = ranges.getLast().throughPosition();
         }
-        long positionsPerRange = Math.max(1, endPosition / payoutCount) * PAYOUTS_PER_RANGE;
-        long position = afterPositions.getOrDefault(shard.shard(), 0L);
-        for (; position + positionsPerRange < endPosition; position += positionsPerRange) {
-            ranges.add(new Range(shard.shard(), position, position + positionsPerRange));
+    }
+
+    private static List<Range> createRanges(Shard shard, long afterPosition) {
+        long endPosition = getEndPosition(shard);
+        long positionsPerRange = Math.max(1, endPosition / Math.max(1, getPayoutCount(shard))) * PAYOUTS_PER_RANGE;
+        List<Range> ranges = new ArrayList<>();
+        for (long position = afterPosition;
+                position != Long.MAX_VALUE && ranges.size() < RANGES_PER_ROUND;
+                position = ranges.getLast().throughPosition()) {
+            long throughPosition = position + positionsPerRange;
+            ranges.add(new Range(
+                    shard.shard(), position, throughPosition < endPosition ? throughPosition : Long.MAX_VALUE));
         }
-        afterPositions.put(shard.shard(), position);
+        return ranges;
+    }
+
+    /** Returns about how many payouts the positions of {@code range} have. */
+    static long estimatePayoutCount(Shard shard, Range range) {
+        long endPosition = getEndPosition(shard);
+        double positionCount = Math.max(0, Math.min(range.throughPosition(), endPosition) - range.afterPosition());
+        return Math.round(getPayoutCount(shard) * positionCount / Math.max(1, endPosition));
+    }
+
+    /** The followers' reports also size a shard that has no primary at the moment. */
+    private static long getEndPosition(Shard shard) {
+        return shard.nodes().stream()
+                .mapToLong(node -> requireNonNullElse(node.appliedPosition(), 0L))
+                .max()
+                .orElse(0);
+    }
+
+    private static long getPayoutCount(Shard shard) {
+        return shard.nodes().stream()
+                .mapToLong(node -> requireNonNullElse(node.payoutCount(), 0L))
+                .max()
+                .orElse(0);
     }
 }

@@ -5,6 +5,7 @@ import dev.payoutdb.cli.backup.BackupManifest.ShardFile;
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.LocalClusterAccess;
 import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
@@ -14,7 +15,6 @@ import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException.UnavailableException;
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.proto.StateHeader;
-import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -105,7 +105,7 @@ public final class BackupCommand {
             RateLimiter limiter = RateLimiter.create(Math.scalb((double) maxMebibytesPerSecond, 20));
             long createdAtMs = System.currentTimeMillis();
             List<CopiedShard> shards;
-            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(ClusterFile::backupToken))) {
+            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::backupToken))) {
                 OperatorClient operator = client.createOperatorClient();
                 backup.prepareForWriting();
                 shards = Tasks.runAll(

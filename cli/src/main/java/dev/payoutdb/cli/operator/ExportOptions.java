@@ -7,6 +7,7 @@ import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.cli.support.TimeRangeOptions;
 import dev.payoutdb.cli.support.TotalsBuilder;
 import dev.payoutdb.client.Export;
 import dev.payoutdb.client.PayoutdbException;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The destination and the format of an export. */
@@ -33,8 +35,12 @@ final class ExportOptions {
             description = "Default: jsonl for a .jsonl file, or for standard output with --json; otherwise csv.")
     private Export.@Nullable Format format;
 
-    /** Saves {@code export}. A file appears only when it is complete. */
-    void saveExport(Export export, long expectedCount, Terminal terminal, boolean json) throws IOException {
+    @Mixin
+    private TimeRangeOptions times;
+
+    /** Saves the selected time range of {@code source}. A file appears only when it is complete. */
+    void saveExport(Export source, long expectedCount, Terminal terminal, boolean json) throws IOException {
+        Export export = source.selectCreatedIn(times.getRange());
         boolean prefersJsonLines =
                 outputPath == null ? json : outputPath.toString().endsWith(".jsonl");
         Export.Format selectedFormat =

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.LocalClusterAccess;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Sum;
@@ -18,7 +19,6 @@ import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
-import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,8 +112,9 @@ public final class PayCommand extends ClientCommand {
                         || !Files.exists(path)
                         || !Files.isSameFile(reportPath, path),
                 "--report must not be FILE");
-        ClientOptions clientOptions =
-                isDryRun ? null : createClientOptions(ClusterFile::clientToken).setBatchSize(batchSize);
+        ClientOptions clientOptions = isDryRun
+                ? null
+                : createClientOptions(LocalClusterAccess::clientToken).setBatchSize(batchSize);
         try (PendingFile report = reportPath == null ? null : new PendingFile(reportPath);
                 Payroll payroll = new Payroll()) {
             int exitCode = runPayroll(

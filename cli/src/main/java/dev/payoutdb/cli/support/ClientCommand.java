@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import dev.payoutdb.client.ClientOptions;
-import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -84,10 +83,10 @@ public abstract class ClientCommand implements Callable<Integer> {
     }
 
     /** Returns the local cluster's file, or null if the command uses URLs. */
-    protected final @Nullable ClusterFile readClusterFile() {
+    protected final @Nullable LocalClusterAccess readClusterFile() throws IOException {
         checkUsage(directory == null || urls.isEmpty(), "--dir and --url exclude each other");
         if (directory != null) {
-            return ClusterFile.read(directory);
+            return LocalClusterAccess.read(directory);
         }
         if (!urls.isEmpty()) {
             return null;
@@ -96,12 +95,13 @@ public abstract class ClientCommand implements Callable<Integer> {
         checkUsage(
                 (defaultDirectory == null) != (System.getenv("PAYOUTDB_URL") == null),
                 "Give --dir or --url, or set exactly one of PAYOUTDB_DIR and PAYOUTDB_URL");
-        return defaultDirectory == null ? null : ClusterFile.read(Path.of(defaultDirectory));
+        return defaultDirectory == null ? null : LocalClusterAccess.read(Path.of(defaultDirectory));
     }
 
     /** Returns the client's options. {@code localToken} selects the credential of a local cluster. */
-    protected final ClientOptions createClientOptions(Function<ClusterFile, String> localToken) throws IOException {
-        ClusterFile cluster = readClusterFile();
+    protected final ClientOptions createClientOptions(Function<LocalClusterAccess, String> localToken)
+            throws IOException {
+        LocalClusterAccess cluster = readClusterFile();
         List<URI> routerUrls = urls;
         if (cluster != null) {
             routerUrls = new TreeMap<>(cluster.apiUrls())

@@ -2,14 +2,13 @@ package dev.payoutdb.cli.support;
 
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
-import dev.payoutdb.testbed.cluster.ClusterFile;
 import java.io.IOException;
 
 /** The base of the commands that need the {@code auditor} or {@code operator} role. */
 public abstract class OperatorCommand extends ClientCommand {
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        try (PayoutdbClient client = new PayoutdbClient(createClientOptions(ClusterFile::operatorToken))) {
+        try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::operatorToken))) {
             return run(client, client.createOperatorClient(), getTerminal());
         }
     }

@@ -54,6 +54,21 @@ class AuditorTest {
     }
 
     @Test
+    void findsASecondArrivalOutsideTheScannedTimeRange() throws Exception {
+        sources.scansWholeLog = false;
+        for (String key : List.of("once", "twice")) {
+            sources.payouts.add(createPayout(key, 5, PayoutState.PAID));
+            sources.receipts.add(createReceipt(key, 5, PayoutState.PAID));
+        }
+        sources.laterRecords.addAll(sources.receipts);
+        sources.laterRecords.add(new AuditRecord(
+                true, "twice", "w1", 5, "USD", PayoutState.PAID, "later", false, "", false, "", false, false));
+        assertThat(runAudit(Duration.ZERO).findings())
+                .map(finding -> finding.kind() + " " + finding.idempotencyKey())
+                .containsExactly("duplicate twice");
+    }
+
+    @Test
     void balancesPayoutsThatChangeDuringScan() throws Exception {
         sources.payouts.addAll(List.of(
                 createPayout("in-flight", 1, PayoutState.PENDING), createPayout("invisible", 2, PayoutState.PAID)));
@@ -178,6 +193,13 @@ class AuditorTest {
         final List<AuditRecord> receipts = new ArrayList<>();
         /** The records that only a lookup shows. */
         final List<AuditRecord> laterRecords = new ArrayList<>();
+
+        boolean scansWholeLog = true;
+
+        @Override
+        public boolean scansWholeLog() {
+            return scansWholeLog;
+        }
 
         @Override
         public void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) {

@@ -6,33 +6,54 @@ import dev.payoutdb.cli.audit.RangeScan.Range;
 import dev.payoutdb.client.model.Shard;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RangeScanTest {
-    @ParameterizedTest(name = "position={0}, growing by {1} in each round")
-    @CsvSource({"0, 0", "24000, 0", "3000000, 0", "3000000, 500000", "3000000, 9000000", "3000000, -1000000"})
-    void coversEveryPositionOnce(long firstPosition, long growth) throws Exception {
-        AtomicLong position = new AtomicLong(firstPosition);
+    @ParameterizedTest(name = "reportedPosition={0}, matches from {1} to {2}")
+    @CsvSource({
+        "0, 1, 0",
+        "24000, 1, 24000",
+        "3000000, 1, 3000000",
+        "3000000, 1, 12000000",
+        "3000000, 1, 2000000",
+        "300000000, 200000001, 200100000"
+    })
+    void readsEveryMatchOnceInFewRanges(long reportedPosition, long firstMatch, long lastMatch) throws Exception {
+        NavigableSet<Long> matches = new TreeSet<>();
+        LongStream.iterate(firstMatch, position -> position <= lastMatch, position -> position + 999)
+                .forEach(matches::add);
         Queue<Range> ranges = new ConcurrentLinkedQueue<>();
 
-        RangeScan.scanShards(
-                () -> List.of(createShard(0, position.getAndAdd(growth)), createShard(1, null)), ranges::add);
+        RangeScan.scanShards(List.of(createShard(0, reportedPosition), createShard(1, null)), new RangeScan.Source() {
+            @Override
+            public Optional<Long> findNextPosition(int shard, long afterPosition) {
+                return Optional.ofNullable(matches.higher(afterPosition));
+            }
+
+            @Override
+            public void readRange(Range range) {
+                ranges.add(range);
+            }
+        });
 
         for (int shard : List.of(0, 1)) {
-            long coveredPosition = 0;
-            for (Range range : ranges.stream()
-                    .filter(range -> range.shard() == shard)
-                    .sorted(Comparator.comparingLong(Range::afterPosition))
-                    .toList()) {
-                assertThat(range.afterPosition()).isEqualTo(coveredPosition);
-                coveredPosition = range.throughPosition();
-            }
-            assertThat(coveredPosition).isEqualTo(Long.MAX_VALUE);
+            assertThat(ranges.stream()
+                            .filter(range -> range.shard() == shard)
+                            .sorted(Comparator.comparingLong(Range::afterPosition))
+                            .flatMap(range ->
+                                    matches
+                                            .subSet(range.afterPosition(), false, range.throughPosition(), true)
+                                            .stream()))
+                    .isEqualTo(List.copyOf(matches));
         }
+        assertThat(ranges).hasSizeLessThan(200);
     }
 
     private static Shard createShard(int shard, Long position) {

@@ -21,7 +21,14 @@ public record ListingPlan(List<Index> indexes) {
         AWAITING_RECEIPT,
         FAILED,
         CONFLICTS,
-        PAY_RUN
+        CANCELLED,
+        DECLINED,
+        PAY_RUN;
+
+        /** Returns whether the index keeps settled payouts, and so grows with the history. */
+        boolean hasSettledPayouts() {
+            return this == POSITIONS || this == CANCELLED || this == DECLINED;
+        }
     }
 
     public static ListingPlan createForShard(PayoutListing filter) {
@@ -29,7 +36,7 @@ public record ListingPlan(List<Index> indexes) {
             return new ListingPlan(List.of(Index.CONFLICTS));
         }
         Index stateIndex = selectIndex(filter.getState());
-        if (!filter.getOwed() || stateIndex != Index.POSITIONS) {
+        if (!filter.getOwed() || !stateIndex.hasSettledPayouts()) {
             return new ListingPlan(List.of(stateIndex));
         }
         return new ListingPlan(
@@ -47,7 +54,7 @@ public record ListingPlan(List<Index> indexes) {
             return new ListingPlan(List.of());
         }
         ListingPlan shardPlan = createForShard(filter);
-        return shardPlan.indexes.contains(Index.POSITIONS) || run.getPayoutCount() <= shardOwedCount
+        return shardPlan.indexes.stream().anyMatch(Index::hasSettledPayouts) || run.getPayoutCount() <= shardOwedCount
                 ? new ListingPlan(List.of(Index.PAY_RUN))
                 : shardPlan;
     }
@@ -70,8 +77,14 @@ public record ListingPlan(List<Index> indexes) {
         return matches(filter, payout.getState(), payout.getGapStatus())
                 && (filter.getPayRunId().isEmpty()
                         || filter.getPayRunId().equals(payout.getEvidence().getPayRunId()))
+                && payout.getCreatedAtMs() >= filter.getCreatedSinceMs()
+                && payout.getCreatedAtMs() < getCreatedBeforeMs(filter)
                 && (!filter.getOwed() || PayoutOutcomes.isOwed(payout))
                 && (!filter.getConflict() || payout.getConflictOpen());
+    }
+
+    public static long getCreatedBeforeMs(PayoutListing filter) {
+        return filter.hasCreatedBeforeMs() ? filter.getCreatedBeforeMs() : Long.MAX_VALUE;
     }
 
     public static boolean matches(PayoutListing filter, PayoutState state, GapStatus gapStatus) {
@@ -91,6 +104,8 @@ public record ListingPlan(List<Index> indexes) {
         return switch (state) {
             case PENDING -> Index.PENDING;
             case UNCERTAIN -> Index.AWAITING_RECEIPT;
+            case CANCELLED -> Index.CANCELLED;
+            case DECLINED -> Index.DECLINED;
             default -> Index.POSITIONS;
         };
     }

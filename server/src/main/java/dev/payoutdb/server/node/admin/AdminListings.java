@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.ChangeListing;
 import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReceiptLogStateOrBuilder;
 import dev.payoutdb.core.proto.ReceiptLogStatus;
 import dev.payoutdb.core.proto.StoredOperatorAction;
@@ -20,12 +21,14 @@ import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.proto.UnexplainedReceiptListing;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.node.state.ChangeIndex;
+import dev.payoutdb.server.node.state.CreationTimeIndex.PositionRange;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
@@ -106,6 +109,18 @@ public final class AdminListings {
             position = Math.max(position, ledger.getStart().getReplayPosition());
             throughPosition = Math.min(
                     throughPosition, ledger.isForced() ? ledger.getLastBodyPosition() : ledger.getEndPosition());
+        } else if (listing.hasCreatedSinceMs() || listing.hasCreatedBeforeMs()) {
+            Optional<PositionRange> range = state.getHistoryIndexes()
+                    .getCreationTimes()
+                    .narrowRange(
+                            new PositionRange(position, throughPosition),
+                            listing.getCreatedSinceMs(),
+                            ListingPlan.getCreatedBeforeMs(listing));
+            if (range.isEmpty()) {
+                return;
+            }
+            position = range.get().afterPosition();
+            throughPosition = range.get().throughPosition();
         }
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
         long byteCount = 0;
@@ -210,6 +225,8 @@ public final class AdminListings {
                     case AWAITING_RECEIPT -> state.scanAwaitingReceipt(afterPosition, limit);
                     case FAILED -> state.scanFailed(afterPosition, limit);
                     case CONFLICTS -> state.scanConflicts(afterPosition, limit);
+                    case CANCELLED -> state.getHistoryIndexes().scanState(PayoutState.CANCELLED, afterPosition, limit);
+                    case DECLINED -> state.getHistoryIndexes().scanState(PayoutState.DECLINED, afterPosition, limit);
                     case PAY_RUN -> state.getPayRuns().scanPayouts(listing.getPayRunId(), afterPosition, limit);
                 })
                 .toList();

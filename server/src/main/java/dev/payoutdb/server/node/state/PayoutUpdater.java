@@ -146,6 +146,7 @@ final class PayoutUpdater {
         updateIndex(tables.pending, pendingChange, payout);
         updateIndex(tables.awaitingReceipt, after.computeChange(before, PayoutSummary::isAwaitingReceipt), payout);
         updateIndex(tables.failed, after.computeChange(before, PayoutSummary::needsReplacement), payout);
+        tables.historyIndexes.movePayout(payout, before.state());
         updateIndex(tables.conflicts, conflictChange, payout);
         StateHeader.Builder header = tables.header;
         header.setPendingCount(header.getPendingCount() + pendingChange);

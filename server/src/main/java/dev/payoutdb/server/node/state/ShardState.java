@@ -281,6 +281,10 @@ public final class ShardState implements StateView {
         return tables.manifests;
     }
 
+    public HistoryIndexes getHistoryIndexes() {
+        return tables.historyIndexes;
+    }
+
     public ChangeIndex getChanges() {
         return tables.changes;
     }

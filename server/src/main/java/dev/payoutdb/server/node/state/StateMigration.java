@@ -13,17 +13,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts a state of format version 1, which release 0.3.0 wrote, when it is opened. The new header is written last, so a
+ * Converts a state of an earlier format version when it is opened. The new header is written last, so a
  * migration that a crash interrupts runs again from its first step.
  */
 final class StateMigration {
     private static final Logger LOG = LoggerFactory.getLogger(StateMigration.class);
-    private static final int PREVIOUS_FORMAT_VERSION = 1;
+
     private static final int PAGE_BYTES = 1 << 20;
 
-    /** The conversions from version 1 to version 2, in order. */
-    private static final List<Step> STEPS =
-            List.of(PayoutResultMigration::migrateResults, (_, header) -> header.setHistory(Histories.UNIDENTIFIED));
+    /** Element {@code n} has the conversions from version {@code n + 1} to the next, in order. */
+    private static final List<List<Step>> STEPS_BY_VERSION = List.of(
+            List.of(PayoutResultMigration::migrateResults, (_, header) -> header.setHistory(Histories.UNIDENTIFIED)),
+            List.of((store, _) -> HistoryIndexes.indexStoredPayouts(store)));
 
     /**
      * One conversion. It must accept rows that it has already converted. Nodes migrate at different log positions, so its
@@ -38,23 +39,21 @@ final class StateMigration {
     private StateMigration() {}
 
     static void migrateIfNeeded(KeyValueStore store) {
-        migrateIfNeeded(store, STEPS);
+        migrateIfNeeded(store, STEPS_BY_VERSION);
     }
 
-    static void migrateIfNeeded(KeyValueStore store, List<Step> steps) {
+    static void migrateIfNeeded(KeyValueStore store, List<List<Step>> stepsByVersion) {
         byte[] stored = store.get(StateTables.HEADER_KEY);
         if (stored == null) {
             return;
         }
         StateHeader.Builder header = Protos.parse(StateHeader.parser(), stored).toBuilder();
-        if (header.getFormatVersion() != PREVIOUS_FORMAT_VERSION) {
+        int version = header.getFormatVersion();
+        if (version < 1 || version >= StateTables.FORMAT_VERSION) {
             return;
         }
-        LOG.info(
-                "Migrating the state from format_version={} to {}",
-                PREVIOUS_FORMAT_VERSION,
-                StateTables.FORMAT_VERSION);
-        steps.forEach(step -> step.migrate(store, header));
+        LOG.info("Migrating the state from format_version={} to {}", version, StateTables.FORMAT_VERSION);
+        stepsByVersion.stream().skip(version - 1L).flatMap(List::stream).forEach(step -> step.migrate(store, header));
         header.setFormatVersion(StateTables.FORMAT_VERSION);
         store.write(List.of(new Mutation(StateTables.HEADER_KEY, header.build().toByteArray())));
         store.flush();

@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /** The layout of a shard's state in the key-value store. */
 final class StateTables {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     /** Sorts after every table, so that it completes a snapshot. */
     static final byte[] HEADER_KEY = {'z'};
@@ -33,6 +33,9 @@ final class StateTables {
     static final char ACTION_PREFIX = 'x';
     static final char POSITION_INDEX_PREFIX = 'i';
     static final char CHANGE_INDEX_PREFIX = 'g';
+    static final char CANCELLED_PREFIX = 'e';
+    static final char DECLINED_PREFIX = 'h';
+    static final char CREATION_TIME_PREFIX = 't';
 
     // Estimates of the heap that a changed row takes, with its key and without a body.
     private static final int ACCOUNT_BYTES = 200;
@@ -57,6 +60,7 @@ final class StateTables {
     final KeyIndex conflicts;
 
     final ChangeIndex changes;
+    final HistoryIndexes historyIndexes;
     final PayRunTable payRuns;
     final ManifestTable manifests;
     final TotalSet owedTotals;
@@ -92,7 +96,7 @@ final class StateTables {
         positions = new PositionIndex(store, POSITION_INDEX_PREFIX);
         ledgers = new PositionTable<>(
                 store, LEDGER_PREFIX, StoredLedger::toByteArray, bytes -> Protos.parse(StoredLedger.parser(), bytes));
-        pending = new KeyIndex(new PositionTable<>(store, 'o', StateTables::encodeString, StateTables::decodeString));
+        pending = new KeyIndex(createKeyTable(store, 'o'));
         payouts = new RowTable<>(
                 store,
                 PAYOUT_PREFIX,
@@ -104,8 +108,7 @@ final class StateTables {
                         payout -> PAYOUT_BYTES
                                 + payout.getBody().size()
                                 + payout.getWithheldBody().size()));
-        awaitingReceipt =
-                new KeyIndex(new PositionTable<>(store, 'u', StateTables::encodeString, StateTables::decodeString));
+        awaitingReceipt = new KeyIndex(createKeyTable(store, 'u'));
         actions = new PositionTable<>(
                 store,
                 ACTION_PREFIX,
@@ -116,11 +119,10 @@ final class StateTables {
         owedTotals = new TotalSet(header.getOwedTotalsList());
         header.clearOwedTotals();
         unexplainedReceipts = new UnexplainedReceipts(store, 'v', 'w', header);
-        failed = new KeyIndex(
-                new PositionTable<>(store, FAILED_PREFIX, StateTables::encodeString, StateTables::decodeString));
-        conflicts = new KeyIndex(
-                new PositionTable<>(store, CONFLICT_PREFIX, StateTables::encodeString, StateTables::decodeString));
+        failed = new KeyIndex(createKeyTable(store, FAILED_PREFIX));
+        conflicts = new KeyIndex(createKeyTable(store, CONFLICT_PREFIX));
         changes = new ChangeIndex(positions, new PositionIndex(store, CHANGE_INDEX_PREFIX));
+        historyIndexes = new HistoryIndexes(store);
         manifests = new ManifestTable(store, 'k', 'm');
         payRuns = new PayRunTable(store, 'r', 's');
         tables = Lists.newArrayList(
@@ -138,8 +140,14 @@ final class StateTables {
                 unexplainedReceipts.getRowTable(),
                 unexplainedReceipts.getIndexTable(),
                 actions);
+        tables.addAll(historyIndexes.getTables());
         tables.addAll(manifests.getTables());
         tables.addAll(payRuns.getTables());
+    }
+
+    /** Returns a table of idempotency keys by position. */
+    static PositionTable<String> createKeyTable(KeyValueStore store, char prefix) {
+        return new PositionTable<>(store, prefix, StateTables::encodeString, StateTables::decodeString);
     }
 
     private static StateHeader.Builder readHeader(KeyValueStore store, String clusterId, int shard) {

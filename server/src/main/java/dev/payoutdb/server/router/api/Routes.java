@@ -44,6 +44,8 @@ final class Routes {
     private static final String SHARD = "shard";
     private static final String FORMAT = "format";
     private static final String PARTIAL = "allow_partial";
+    private static final String SINCE = "created_since";
+    private static final String BEFORE = "created_before";
 
     private final List<Route> routes = new ArrayList<>();
 
@@ -151,6 +153,8 @@ final class Routes {
                 SHARD,
                 "after_position",
                 "through_position",
+                SINCE,
+                BEFORE,
                 PARTIAL,
                 STALENESS,
                 CURSOR,
@@ -188,8 +192,18 @@ final class Routes {
                 "conflict",
                 "state",
                 SHARD,
+                SINCE,
+                BEFORE,
                 FORMAT);
-        addGet("/v1/gap-ledgers/{id}/export", OPERATOR_READ, endpoints::exportLedger, "status", "state", FORMAT);
+        addGet(
+                "/v1/gap-ledgers/{id}/export",
+                OPERATOR_READ,
+                endpoints::exportLedger,
+                "status",
+                "state",
+                SINCE,
+                BEFORE,
+                FORMAT);
         addGet(
                 "/v1/incidents/{id}/export",
                 OPERATOR_READ,
@@ -197,6 +211,8 @@ final class Routes {
                 "status",
                 "state",
                 "key_or_account",
+                SINCE,
+                BEFORE,
                 FORMAT);
     }
 

@@ -30,10 +30,10 @@ class StateMigrationTest {
             throw new IllegalStateException("crash");
         };
         try (KeyValueStore store = createStore(1)) {
-            assertThatThrownBy(() -> StateMigration.migrateIfNeeded(store, List.of(countRows, crash)))
+            assertThatThrownBy(() -> StateMigration.migrateIfNeeded(store, List.of(List.of(countRows), List.of(crash))))
                     .hasMessage("crash");
-            StateMigration.migrateIfNeeded(store, List.of(countRows));
-            StateMigration.migrateIfNeeded(store, List.of(crash));
+            StateMigration.migrateIfNeeded(store, List.of(List.of(countRows)));
+            StateMigration.migrateIfNeeded(store, List.of(List.of(crash)));
 
             assertThat(new ShardState(store, "cluster", 0).getHeader().getPayoutCount())
                     .isEqualTo(ROW_COUNT);
@@ -47,14 +47,14 @@ class StateMigrationTest {
     void opensThePreviousVersion() {
         try (KeyValueStore store = createStore(1)) {
             assertThat(new ShardState(store, "cluster", 0).getHeader().getFormatVersion())
-                    .isEqualTo(2);
+                    .isEqualTo(3);
         }
     }
 
     @Test
     void refusesANewerVersion() {
-        try (KeyValueStore store = createStore(3)) {
-            assertThatThrownBy(() -> new ShardState(store, "cluster", 0)).hasMessageContaining("format_version=3");
+        try (KeyValueStore store = createStore(4)) {
+            assertThatThrownBy(() -> new ShardState(store, "cluster", 0)).hasMessageContaining("format_version=4");
         }
     }
 

@@ -18,12 +18,16 @@ final class TestRecords {
 
     /** Applies {@code record} as the next chunk. An epoch start begins the next epoch. */
     static void applyRecord(ShardState state, LogRecord.Builder record) {
+        applyRecord(state, record, 1);
+    }
+
+    static void applyRecord(ShardState state, LogRecord.Builder record, long timestampMs) {
         long epoch = state.getApplied().getEpoch();
         LogChunk chunk = LogChunk.newBuilder()
                 .setEpoch(record.hasEpochStart() ? epoch + 1 : Math.max(1, epoch))
                 .setFirstPosition(state.getApplied().getPosition() + 1)
                 .setRecordCount(1)
-                .setTimestampMs(1)
+                .setTimestampMs(timestampMs)
                 .build();
         ParsedChunk parsed = new ParsedChunk(chunk, List.of(record.build()), List.of(ByteString.copyFromUtf8("body")));
         RecordApplier applier = new RecordApplier(state);

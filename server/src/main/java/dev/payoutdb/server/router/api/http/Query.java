@@ -5,6 +5,8 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -108,6 +110,22 @@ public final class Query {
             throw Problem.createInvalidField(name, "must be an integer from %d to %d".formatted(minimum, maximum));
         }
         return OptionalLong.of(value);
+    }
+
+    /** Returns an RFC 3339 time as Unix milliseconds, rounded up. */
+    public OptionalLong getTimeMs(String name) {
+        String text = values.get(name);
+        try {
+            return text == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(OffsetDateTime.parse(text)
+                            .toInstant()
+                            .plusNanos(999_999)
+                            .toEpochMilli());
+        } catch (DateTimeException | ArithmeticException _) {
+            throw Problem.createInvalidField(
+                    name, "must be an RFC 3339 time such as 2027-01-15T06:00:00Z, with a plus sign encoded as %2B");
+        }
     }
 
     public boolean getBoolean(String name) {

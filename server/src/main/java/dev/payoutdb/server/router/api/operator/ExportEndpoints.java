@@ -17,6 +17,7 @@ import dev.payoutdb.server.router.api.operator.ExportStream.Range;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
 import io.vertx.core.Future;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -164,6 +165,12 @@ public final class ExportEndpoints {
         }
         if (!filter.getPayRunId().isEmpty()) {
             notes.add("only one pay run");
+        }
+        if (filter.hasCreatedSinceMs()) {
+            notes.add("only payouts created since " + Instant.ofEpochMilli(filter.getCreatedSinceMs()));
+        }
+        if (filter.hasCreatedBeforeMs()) {
+            notes.add("only payouts created before " + Instant.ofEpochMilli(filter.getCreatedBeforeMs()));
         }
         String search = exchange.getQuery().getString("key_or_account");
         if (search != null) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.ListingPlan;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
@@ -79,6 +80,11 @@ public final class ListEndpoints {
                 throw Problem.from(e);
             }
             filter.setPayRunId(payRunId);
+        }
+        query.getTimeMs("created_since").ifPresent(filter::setCreatedSinceMs);
+        query.getTimeMs("created_before").ifPresent(filter::setCreatedBeforeMs);
+        if (filter.hasCreatedSinceMs() && filter.getCreatedSinceMs() > ListingPlan.getCreatedBeforeMs(filter.build())) {
+            throw Problem.createInvalidField("created_since", "must not be later than created_before");
         }
         return filter.setOwed(query.getBoolean("owed")).setConflict(query.getBoolean("conflict"));
     }
@@ -166,6 +172,8 @@ public final class ListEndpoints {
                             .formatted(filter.getLedgerEpoch(), filter.getStateValue(), filter.getGapStatusValue())
                     + (filter.getOwed() ? " owed" : "")
                     + (filter.getConflict() ? " conflict" : "")
+                    + (filter.hasCreatedSinceMs() ? " since " + filter.getCreatedSinceMs() : "")
+                    + (filter.hasCreatedBeforeMs() ? " before " + filter.getCreatedBeforeMs() : "")
                     + (filter.getPayRunId().isEmpty() ? "" : " of " + filter.getPayRunId());
         }
 

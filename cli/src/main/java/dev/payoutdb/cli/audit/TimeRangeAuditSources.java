@@ -1,0 +1,103 @@
+package dev.payoutdb.cli.audit;
+
+import dev.payoutdb.client.Listing;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.ProviderClient.Receipt;
+import dev.payoutdb.client.model.Page;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.TimeRange;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Scans only the payouts that were created in {@code range}, and the receipts that the provider logged in it. */
+record TimeRangeAuditSources(HttpAuditSources all, TimeRange range) implements AuditSources {
+    /** How far the times of the provider's log may be out of order. */
+    private static final Duration LOG_ORDER_TOLERANCE = Duration.ofSeconds(1);
+
+    @Override
+    public boolean scansWholeLog() {
+        return false;
+    }
+
+    @Override
+    public void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException {
+        all.scanPayouts(range, pageConsumer);
+    }
+
+    @Override
+    public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
+        Listing<Receipt> log =
+                all.provider().listReceipts(afterReceiptId == null ? findEarlierReceiptId() : afterReceiptId);
+        String cursor = null;
+        do {
+            Page<Receipt> page = log.getPage(cursor, Listing.MAX_PAGE_SIZE);
+            pageConsumer.accept(all.convertReceipts(page.data().stream()
+                    .filter(receipt ->
+                            receipt.findReceivedAt().map(range::contains).orElse(true))
+                    .toList()));
+            cursor = !page.data().isEmpty() && page.data().stream().allMatch(this::isAfterRange)
+                    ? null
+                    : page.nextCursor();
+        } while (cursor != null);
+    }
+
+    private boolean isAfterRange(Receipt receipt) {
+        Instant end = range.before();
+        return end != null
+                && receipt.findReceivedAt()
+                        .filter(end.plus(LOG_ORDER_TOLERANCE)::isBefore)
+                        .isPresent();
+    }
+
+    /**
+     * Returns the ID of a receipt from shortly before the range, or null to read the log from its start. The provider's API
+     * cannot seek by time, so this takes the receipt of an earlier payout, and checks its time by the provider's own clock.
+     */
+    private @Nullable String findEarlierReceiptId() {
+        Instant start = range.since();
+        if (start == null) {
+            return null;
+        }
+        OperatorClient operator = all.client().createOperatorClient();
+        Instant limit = start.minus(LOG_ORDER_TOLERANCE);
+        String receiptId = null;
+        Instant low = Instant.EPOCH;
+        Instant high = limit;
+        for (Instant middle = low;
+                Duration.between(low, high).compareTo(LOG_ORDER_TOLERANCE) > 0;
+                middle = low.plus(Duration.between(low, high).dividedBy(2))) {
+            Optional<Payout> payout = operator.listPayouts(0, PayoutState.PAID, new TimeRange(middle, high))
+                    .findFirst()
+                    .filter(found -> wasReceivedBefore(found, limit));
+            if (payout.isPresent()) {
+                receiptId = payout.get().receiptId();
+                low = payout.get().createdAt();
+            } else {
+                high = middle;
+            }
+        }
+        return receiptId;
+    }
+
+    private boolean wasReceivedBefore(Payout payout, Instant limit) {
+        return all.provider().lookUpReceipts(List.of(payout.idempotencyKey())).stream()
+                .anyMatch(receipt -> receipt.receiptId().equals(payout.receiptId())
+                        && receipt.findReceivedAt().filter(limit::isAfter).isPresent());
+    }
+
+    @Override
+    public List<AuditRecord> lookUpPayouts(List<String> keys) {
+        return all.lookUpPayouts(keys);
+    }
+
+    @Override
+    public List<AuditRecord> lookUpReceipts(List<String> keys) {
+        return all.lookUpReceipts(keys);
+    }
+}
