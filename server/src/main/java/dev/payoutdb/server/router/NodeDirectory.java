@@ -3,6 +3,7 @@ package dev.payoutdb.server.router;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PrimaryStatus;
+import dev.payoutdb.core.proto.ReachabilityReport;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StatusQuery;
 import dev.payoutdb.core.runtime.Conditions;
@@ -12,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.RelayNetwork;
+import dev.payoutdb.server.protocol.StatusPolls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Tracks every node's status and each shard's primary, from status polls and from what nodes push. */
 final class NodeDirectory {
     private static final long TICK_MS = 50;
-    private static final long MIN_POLL_INTERVAL_MS = 500;
-    /** Larger clusters are polled less often, to stay below this rate. */
-    private static final long MAX_QUERIES_PER_SECOND = 1_000;
     /** The least time between two polls of a shard whose primary is in doubt. */
     private static final long REFRESH_INTERVAL_MS = 200;
 
@@ -123,7 +122,7 @@ final class NodeDirectory {
     }
 
     private long getPollIntervalMs() {
-        return Math.max(MIN_POLL_INTERVAL_MS, nodesByName.size() * 1_000L / MAX_QUERIES_PER_SECOND);
+        return StatusPolls.getIntervalMs(topology);
     }
 
     private void pollDueShards() {
@@ -190,11 +189,22 @@ final class NodeDirectory {
 
     private void pollShard(ShardEntry entry) {
         entry.polledAtMs = loop.monotonicMillis();
-        entry.nextPollAtMs = entry.polledAtMs + getPollIntervalMs();
+        ReachabilityReport report = createReachabilityReport(entry);
+        entry.nextPollAtMs = entry.polledAtMs + StatusPolls.getDelayMs(topology, report);
         for (NodeState node : entry.nodes) {
-            long requestId = sendStatusQuery(node.shard, node.name, StatusQuery.getDefaultInstance());
+            long requestId = sendStatusQuery(
+                    node.shard, node.name, StatusPolls.createQuery(report, node.getSilenceMs(entry.polledAtMs)));
             node.recordQuery(requestId, loop.nanoTime(), loop.monotonicMillis());
         }
+    }
+
+    private static ReachabilityReport createReachabilityReport(ShardEntry entry) {
+        ReachabilityReport.Builder report = ReachabilityReport.newBuilder().setEpoch(entry.epoch);
+        if (entry.primary != null) {
+            report.setSilenceMs(entry.primary.getSilenceMs(entry.polledAtMs))
+                    .setRelayed(entry.primary.findRelayPath(entry.polledAtMs) != null);
+        }
+        return report.build();
     }
 
     private long sendStatusQuery(int shard, String path, StatusQuery query) {

@@ -152,6 +152,11 @@ final class NodeState {
         return status == null ? NodeStatus.getDefaultInstance() : status;
     }
 
+    /** Returns the age of the oldest query since the node's last message, or 0. */
+    long getSilenceMs(long nowMs) {
+        return nowMs - unansweredSinceMs.orElse(nowMs);
+    }
+
     boolean hasRole(NodeStatus.Role role) {
         return status != null && status.getRole() == role;
     }

@@ -40,6 +40,7 @@ public final class Witness {
     private final ChunkReadQueue chunkReads;
     private final WitnessCapacity capacity;
     private final Recorder recorder;
+    private final HeartbeatComparison heartbeats;
     private final long incarnation;
     private final String witnessGroup;
     private final Map<Integer, WitnessShard> shards = new TreeMap<>();
@@ -53,6 +54,7 @@ public final class Witness {
                 this::receiveEnvelope);
         chunkReads = new ChunkReadQueue(environment.loop(), messenger);
         recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
+        heartbeats = new HeartbeatComparison(environment);
         capacity = new WitnessCapacity(environment, store);
         incarnation = environment.createRandomId();
         witnessGroup =
@@ -214,12 +216,14 @@ public final class Witness {
             shard.getLiveness().recordSurvival(envelope.getWitnessQuery().getDeposedEpoch());
         }
         switch (envelope.getMessageCase()) {
-            case WITNESS_APPEND ->
+            case WITNESS_APPEND -> {
+                heartbeats.recordAppend(envelope.getShard(), envelope.getWitnessAppend());
                 shard.append(
                         envelope.getWitnessAppend(),
                         envelope.getHistory(),
                         reply -> messenger.send(
                                 peer, Protos.createReply(envelope).setWitnessAppendReply(reply)));
+            }
             // A coordinator may have sent the seal for the candidate.
             case SEAL ->
                 shard.seal(
@@ -227,11 +231,22 @@ public final class Witness {
                         status -> messenger.send(
                                 envelope.getSeal().getGrant().getNode(),
                                 Protos.createReply(envelope).setWitnessStatus(status)));
-            case WITNESS_QUERY ->
-                messenger.send(peer, Protos.createReply(envelope).setWitnessStatus(shard.getStatus()));
+            case WITNESS_QUERY -> answerQuery(shard, peer, envelope);
             case CHUNK_READ -> chunkReads.add(peer, envelope, shard::readPage);
             case CHUNK_PAGE -> messenger.receiveReply(peer, envelope);
             default -> {}
+        }
+    }
+
+    private void answerQuery(WitnessShard shard, String peer, Envelope query) {
+        if (query.getWitnessQuery().getProbe()) {
+            store.sync(() -> messenger.send(
+                    peer,
+                    Protos.createReply(query)
+                            .setWitnessStatus(shard.getStatus().toBuilder()
+                                    .setHeartbeats(heartbeats.computeStatistics(query.getShard())))));
+        } else {
+            messenger.send(peer, Protos.createReply(query).setWitnessStatus(shard.getStatus()));
         }
     }
 

@@ -61,6 +61,7 @@ public final class ClusterConfig {
                     .set(Setting.WITNESS_RETENTION_POSITIONS, random.nextLong(10))
                     .set(Setting.WITNESS_CAPACITY_BYTES, random.drawLogUniform(30_000, 100_000));
         }
+        config.set(Setting.SLOW_PRIMARY_TIMEOUT_MS, random.nextLong(1, 4_200));
         config.maxBlockingMs = random.drawLogUniform(1, 20);
         config.bankLimits = new BankProvider.Limits(
                 (int) random.drawLogUniform(3, 1_000), random.drawChance(0.2) ? random.nextInt(20, 100) : 0);

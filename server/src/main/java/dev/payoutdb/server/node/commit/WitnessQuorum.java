@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
@@ -65,6 +66,9 @@ public final class WitnessQuorum {
     private long completedHeartbeat;
     private long lastHeartbeatAtMs;
     private long heartbeatStartedAtMs;
+    private long nextHeartbeatDueAtMs = Long.MAX_VALUE;
+    private long heartbeatDueAtMs;
+    private int heartbeatDurationMs;
     private int fastestHeartbeatMs = Integer.MAX_VALUE;
     private long lastRoundAtMs;
 
@@ -201,6 +205,7 @@ public final class WitnessQuorum {
                         context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
                 .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
+                .setHeartbeatDurationMs(heartbeatDurationMs)
                 .setRoundTripMs(fastestHeartbeatMs)
                 .setTrimPosition(retention.getTrimPosition(link));
     }
@@ -273,7 +278,10 @@ public final class WitnessQuorum {
             bodyFallbackUntilMs = nowMs + BODY_FALLBACK_DURATION_MS;
         }
         committedAtLastHeartbeat = context.getLog().getCommittedPosition();
+        long dueAtMs = Math.min(nowMs, nextHeartbeatDueAtMs);
+        nextHeartbeatDueAtMs = nowMs + context.getSetting(Setting.HEARTBEAT_INTERVAL_MS);
         if (heartbeatRound == 0) {
+            heartbeatDueAtMs = dueAtMs;
             heartbeatRound = getNextRound();
             heartbeatStartedAtMs = nowMs;
             heartbeatSynced = false;
@@ -300,6 +308,7 @@ public final class WitnessQuorum {
         heartbeatRound = 0;
         completedHeartbeat++;
         lastHeartbeatAtMs = context.getMonotonicMs();
+        heartbeatDurationMs = Ints.saturatedCast(lastHeartbeatAtMs - heartbeatDueAtMs);
         fastestHeartbeatMs = (int) Math.min(fastestHeartbeatMs, lastHeartbeatAtMs - heartbeatStartedAtMs);
         if (isLate) {
             // After a pause the witnesses are close to reporting silence, so send completedHeartbeat at once.
