@@ -2,6 +2,7 @@ package dev.payoutdb.server.config;
 
 import dev.payoutdb.core.topology.Topology;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The current topology of a running process. Any thread may read it. */
 public final class TopologySource {
+    private final HostResolver resolver = new HostResolver(InetAddress::getByName);
     private volatile Version current;
 
     private record Version(
@@ -49,6 +51,15 @@ public final class TopologySource {
 
     public Optional<Address> findDialAddress(String processName) {
         return Optional.ofNullable(current.dialAddresses().get(processName));
+    }
+
+    public HostResolver getResolver() {
+        return resolver;
+    }
+
+    /** Starts the lookups of the peers' host names that are new, old or failing. */
+    public void refreshHosts() {
+        resolver.refreshHosts(current.dialAddresses().values());
     }
 
     public boolean isRevoked(X509Certificate certificate) {

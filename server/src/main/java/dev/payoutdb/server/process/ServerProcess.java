@@ -81,7 +81,9 @@ public final class ServerProcess {
         SecretsReloader secretsReloader =
                 new SecretsReloader(config, secrets, topologySource, identity, process.conditions);
         Service service = process.startProcess(topologySource, secrets, identity, metrics);
+        process.conditions.addSource(topologySource.getResolver()::reportConditions);
         reloader.run(() -> {
+            topologySource.refreshHosts();
             secretsReloader.reloadIfChanged();
             service.reload();
         });

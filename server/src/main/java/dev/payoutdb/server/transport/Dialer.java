@@ -2,6 +2,7 @@ package dev.payoutdb.server.transport;
 
 import com.google.common.net.InetAddresses;
 import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.HostResolver;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,23 +10,19 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens TCP connections without blocking the event loop on a name lookup. */
 final class Dialer {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
-    private static final int LOOKUP_THREAD_COUNT = 4;
 
     private final NettyEventLoop loop;
     private final Bootstrap bootstrap;
-    private final ExecutorService lookupExecutor = Executors.newFixedThreadPool(
-            LOOKUP_THREAD_COUNT,
-            Thread.ofPlatform().name("name-lookup-", 0).daemon().factory());
+    private final HostResolver resolver;
 
-    Dialer(NettyEventLoop loop) {
+    Dialer(NettyEventLoop loop, HostResolver resolver) {
+        this.resolver = resolver;
         this.loop = loop;
         this.bootstrap = new Bootstrap()
                 .group(loop.getNettyLoop())
@@ -44,10 +41,8 @@ final class Dialer {
         if (InetAddresses.isInetAddress(address.host())) {
             openConnection(address.resolve(), onRefused, onResult);
         } else {
-            lookupExecutor.execute(() -> {
-                InetSocketAddress resolved = address.resolve();
-                loop.execute(() -> openConnection(resolved, onRefused, onResult));
-            });
+            var _ = resolver.resolveAddress(address)
+                    .thenAccept(resolved -> loop.execute(() -> openConnection(resolved, onRefused, onResult)));
         }
     }
 
@@ -70,9 +65,5 @@ final class Dialer {
     private static boolean isRefusal(@Nullable Throwable error) {
         String message = error instanceof ConnectException ? String.valueOf(error.getMessage()) : "";
         return message.contains("Connection refused") || message.contains("error(-111)");
-    }
-
-    void close() {
-        lookupExecutor.shutdownNow();
     }
 }

@@ -88,7 +88,7 @@ public final class NettyNetwork implements Network {
         this.topologySource = topologySource;
         this.identity = identity;
         this.metrics = new TransportMetrics(registry);
-        this.dialer = new Dialer(loop);
+        this.dialer = new Dialer(loop, topologySource.getResolver());
         this.instances = new PeerInstances(loop);
         loop.execute(this::runTick);
     }
@@ -160,7 +160,7 @@ public final class NettyNetwork implements Network {
         closed = true;
         flushConnections();
         List.copyOf(connections).forEach(connection -> connection.close(CloseReason.LOCAL));
-        dialer.close();
+
         Channel listeningChannel = listener;
         if (listeningChannel != null) {
             listeningChannel.close();
