@@ -29,11 +29,11 @@ final class PartialFailureCommand extends BenchmarkCommand {
     List<String> faults = new ArrayList<>();
 
     @Option(
-            names = "--repeat",
+            names = "--rounds",
             paramLabel = "N",
             defaultValue = "1",
             description = "Runs of each fault. Default: ${DEFAULT-VALUE}.")
-    int repeatCount;
+    int roundCount;
 
     @Option(
             names = "--fault-for",
@@ -75,11 +75,11 @@ final class PartialFailureCommand extends BenchmarkCommand {
 
     @Override
     public Integer call() throws IOException {
-        if (repeatCount < 1 || faultSeconds < 1 || restSeconds < 1 || gapSize < 0) {
-            throw new CommandException("--repeat, --fault-for and --rest-for must be at least 1, and --gap at least 0");
+        if (roundCount < 1 || faultSeconds < 1 || restSeconds < 1 || gapSize < 0) {
+            throw new CommandException("--rounds, --fault-for and --rest-for must be at least 1, and --gap at least 0");
         }
         try {
-            parsedFaults = Collections.nCopies(repeatCount, faults).stream()
+            parsedFaults = Collections.nCopies(roundCount, faults).stream()
                     .flatMap(List::stream)
                     .map(PartialFault::parse)
                     .toList();

@@ -63,6 +63,7 @@ public final class Gateway {
 
     private final long incarnation;
     private final List<ShardPuller> pullers = new ArrayList<>();
+    private final List<PrimaryPoller> pollers = new ArrayList<>();
 
     private final RecorderDirectory recorders;
     private final WriteGrants grants;
@@ -87,6 +88,7 @@ public final class Gateway {
         this.recorders = new RecorderDirectory(environment, incarnation);
         this.grants = new WriteGrants(environment, recorders, pullers);
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
+            pollers.add(new PrimaryPoller(environment, shard, this::isProviderReady));
             pullers.add(new ShardPuller(environment, shard, incarnation, recorders));
         }
         this.store = new ReceiptStore(environment, rows);
@@ -150,6 +152,7 @@ public final class Gateway {
         if (phase == Phase.RUNNING) {
             recorders.sendProbesIfDue(nowMs);
             pullers.forEach(puller -> puller.checkTimeouts(nowMs));
+            pollers.forEach(poller -> poller.pollIfDue(nowMs));
             channels.reloadProviders();
             channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs));
         } else if (phase == Phase.DRAINING && (isDrained() || nowMs >= drainDeadlineMs)) {
@@ -163,6 +166,10 @@ public final class Gateway {
             return;
         }
         environment.loop().schedule(TICK_MS, this::runTick);
+    }
+
+    private boolean isProviderReady(int shard) {
+        return channels.getChannel(pullers.get(shard)).getProvider().isReady();
     }
 
     private boolean isDrained() {
@@ -192,6 +199,7 @@ public final class Gateway {
             case CONFIGURATION_QUERY -> handleConfigurationQuery(peer, envelope);
             case NODE_STATUS -> {
                 NodeStatus status = envelope.getNodeStatus();
+                pollers.get(shard).receiveStatus(peer, status);
                 puller.observePrimary(status.getEpoch(), status.getPrimary());
                 puller.handleRefusal(envelope.getRequestId());
             }

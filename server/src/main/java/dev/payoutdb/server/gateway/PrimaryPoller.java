@@ -10,13 +10,17 @@ import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.StatusPolls;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** Polls one shard's nodes, and tells them whether the primary answers this gateway. */
 final class PrimaryPoller {
 
+    /** A busy provider is often unready for a moment. */
+    private static final long PROVIDER_TIMEOUT_MS = 1_000;
+
     private final Environment environment;
     private final int shard;
+    private final IntPredicate isProviderReady;
 
     /** For each node, when the oldest query since its last status was sent. */
     private final Map<String, Long> unansweredSinceMs = new HashMap<>();
@@ -24,8 +28,10 @@ final class PrimaryPoller {
     private long epoch;
     private String primary = "";
     private long nextPollAtMs;
+    private long providerReadyAtMs = Long.MIN_VALUE / 2;
 
-    PrimaryPoller(Environment environment, int shard) {
+    PrimaryPoller(Environment environment, int shard, IntPredicate isProviderReady) {
+        this.isProviderReady = isProviderReady;
         this.environment = environment;
         this.shard = shard;
         Topology topology = environment.getTopology();
@@ -41,8 +47,11 @@ final class PrimaryPoller {
         }
     }
 
-    /** Without {@code canSend} it reports nothing, so that it does not hide a cut of the gateways that have the bank. */
-    void pollIfDue(long nowMs, BooleanSupplier canSend) {
+    /** Without the bank it reports nothing, so that it does not hide a cut of the gateways that have it. */
+    void pollIfDue(long nowMs) {
+        if (nowMs - providerReadyAtMs > PROVIDER_TIMEOUT_MS / 4 && isProviderReady.test(shard)) {
+            providerReadyAtMs = nowMs;
+        }
         if (nowMs < nextPollAtMs) {
             return;
         }
@@ -51,7 +60,7 @@ final class PrimaryPoller {
                 .setSilenceMs(getSilenceMs(primary, nowMs))
                 .build();
         nextPollAtMs = nowMs + StatusPolls.getDelayMs(environment.getTopology(), report);
-        if (primary.isEmpty() || !canSend.getAsBoolean()) {
+        if (primary.isEmpty() || nowMs - providerReadyAtMs > PROVIDER_TIMEOUT_MS) {
             unansweredSinceMs.clear();
             return;
         }

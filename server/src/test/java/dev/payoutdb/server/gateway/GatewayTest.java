@@ -157,6 +157,10 @@ class GatewayTest {
     void asksAllNodesForThePrimaryWhenAPullIsUnanswered() {
         fixture.sent.clear();
         loop.advance(500);
+        assertThat(fixture.takeSent(Envelope.MessageCase.STATUS_QUERY))
+                .as("the periodic poll")
+                .hasSize(2)
+                .allMatch(sent -> sent.envelope().getStatusQuery().hasReachability());
         assertThat(fixture.sent).isEmpty();
         loop.advance(300);
         assertThat(fixture.takeSent(Envelope.MessageCase.STATUS_QUERY))
