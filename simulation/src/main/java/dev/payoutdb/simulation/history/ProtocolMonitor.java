@@ -149,6 +149,7 @@ public final class ProtocolMonitor {
             case SEAL -> witnessReplies.get(shard).recordSealRequest(envelope.getRequestId());
             case WITNESS_STATUS -> {
                 checkReadmission(source, shard, envelope.getWitnessStatus());
+                checkCommitPosition(packet);
                 EpochGrant promise = envelope.getWitnessStatus().getPromise();
                 witnessReplies.get(shard).recordStatus(source, envelope.getRequestId(), promise.getEpoch());
                 if (promise.getNode().equals(packet.destination())) {
@@ -257,6 +258,15 @@ public final class ProtocolMonitor {
 
     void checkWitnessBase(String witnessName, int shard, long basePosition) {
         regions.get(shard).verifyDiscard(witnessName, shard, basePosition);
+    }
+
+    /** A standby applies what a witness shows as committed, without a seal. */
+    private void checkCommitPosition(Packet packet) {
+        WitnessStatus status = packet.envelope().getWitnessStatus();
+        long position = Math.min(status.getCommittedPosition(), status.getLog().getEndPosition());
+        if (position > status.getLog().getBase().getPosition()) {
+            verifyCommitted(packet, Protos.createPoint(LogSummaries.getEpochAt(status.getLog(), position), position));
+        }
     }
 
     /** A seal believes what a readmitted witness lacks, so it must have all that was committed on its word. */
