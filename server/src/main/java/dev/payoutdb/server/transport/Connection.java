@@ -338,8 +338,9 @@ final class Connection {
                 return;
             }
             Envelope envelope = network.getCodec().decode(input);
-            sourceLink.recordFrame();
+            sourceLink.resetBackoff();
             if (envelope != null) {
+                sourceLink.recordMessage();
                 network.deliver(peer, sourceLink.getProcessName(), envelope);
             }
         }

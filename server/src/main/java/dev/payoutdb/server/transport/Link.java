@@ -207,8 +207,11 @@ final class Link {
     }
 
     /** Called when the peer sends a frame, which shows that it accepted this process's certificate. */
-    void recordFrame() {
+    void resetBackoff() {
         backoffMs = 0;
+    }
+
+    void recordMessage() {
         redialer.recordReply();
     }
 

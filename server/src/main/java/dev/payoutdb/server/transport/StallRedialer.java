@@ -29,6 +29,8 @@ final class StallRedialer {
     private @Nullable Cancellable timer;
     private @Nullable Connection replacement;
     private long replacementStartedAtMs = Long.MIN_VALUE;
+    /** A peer that accepted a new connection and still does not reply gains nothing from a third. */
+    private boolean replaced;
 
     StallRedialer(NettyNetwork network, Link link) {
         this.network = network;
@@ -46,6 +48,7 @@ final class StallRedialer {
     }
 
     void recordReply() {
+        replaced = false;
         unansweredHeartbeat = null;
         abortReplacement();
     }
@@ -56,6 +59,7 @@ final class StallRedialer {
             return false;
         }
         replacement = null;
+        replaced = true;
         connection.send(requireNonNull(unansweredHeartbeat), false);
         return true;
     }
@@ -80,7 +84,7 @@ final class StallRedialer {
         long nowMs = network.getLoop().monotonicMillis();
         boolean hasRecentAttempt =
                 replacementStartedAtMs > unansweredSinceMs && nowMs - replacementStartedAtMs < HANDSHAKE_TIMEOUT_MS;
-        return getStallMs() >= STALL_MS && link.isConnected() && !hasRecentAttempt;
+        return getStallMs() >= STALL_MS && link.isConnected() && !replaced && !hasRecentAttempt;
     }
 
     private void startReplacement(@Nullable Connection connection) {

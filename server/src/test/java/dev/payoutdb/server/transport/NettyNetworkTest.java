@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.StatusQuery;
+import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
@@ -35,6 +36,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -299,6 +302,38 @@ class NettyNetworkTest {
             restarted.send("router#0", STATUS);
             return !router.received.isEmpty();
         });
+    }
+
+    @Test
+    void reportsAnExitOnlyIfANewConnectionIsRefused() throws Exception {
+        TestPeer west = startPeer(WEST);
+        TestPeer east = startPeer(EAST);
+        BlockingQueue<String> exitedPeers = new LinkedBlockingQueue<>();
+        west.loop.execute(() -> west.network.setExitListener(exitedPeers::add));
+
+        connectRaw(EAST, Lane.CONTROL).close();
+        await().atMost(TIMEOUT).until(() -> west.countClosed("disconnected") == 1);
+        west.send(EAST, QUERY);
+        east.waitForMessage();
+        assertThat(exitedPeers).isEmpty();
+
+        east.close();
+        assertThat(exitedPeers.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(EAST);
+    }
+
+    @Test
+    void resendsAnUnansweredHeartbeatOnANewConnection() throws Exception {
+        TestPeer witness = startPeer("witness-east");
+        TestPeer primary = startPeer(EAST);
+        Envelope heartbeat = Envelope.newBuilder()
+                .setWitnessAppend(WitnessAppend.getDefaultInstance())
+                .build();
+
+        primary.send("witness-east", heartbeat);
+
+        assertThat(witness.waitForMessage().envelope()).isEqualTo(heartbeat);
+        assertThat(witness.waitForMessage().envelope()).isEqualTo(heartbeat);
+        await().atMost(TIMEOUT).until(() -> primary.countClosed("local") >= 1);
     }
 
     @Test
