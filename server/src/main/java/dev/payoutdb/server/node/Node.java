@@ -190,6 +190,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     private Follower becomeFollower() {
+        if (ownEpoch > 0) {
+            detector.reportDeposed(ownEpoch);
+        }
+
         Follower follower =
                 transitionTo(scope -> new Follower(context, scope, snapshotLoader, detector::isBehindEvidence));
 
@@ -269,8 +273,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 statusPublisher.sendStatus(peer, envelope, role instanceof Primary primary ? primary : null);
 
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
-            case WITNESS_STATUS,
-                    CHUNK_PAGE,
+            case WITNESS_STATUS -> receiveWitnessStatus(peer, envelope);
+            case CHUNK_PAGE,
                     SNAPSHOT_PAGE,
                     LOG_SUMMARY,
                     CLAIM_REPLY,
@@ -286,6 +290,14 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void dispatchWrites(String peer, Envelope request) {
         if (!(role instanceof Primary primary && primary.receive(peer, request))) {
             WriteHandler.refuse(context, peer, request, WriteStatus.NOT_PRIMARY);
+        }
+    }
+
+    private void receiveWitnessStatus(String witness, Envelope envelope) {
+        if (envelope.getRequestId() == 0 && envelope.getWitnessStatus().hasPromise()) {
+            detector.receiveNotice(witness, envelope.getWitnessStatus());
+        } else {
+            context.messenger().receiveReply(witness, envelope);
         }
     }
 
@@ -359,8 +371,13 @@ public final class Node implements ReadHost, FailureDetector.Host {
         return role instanceof Follower follower ? Optional.of(follower) : Optional.empty();
     }
 
-    /** Returns the newest epoch that this node knows to have had an active primary. */
-    private long getKnownEpoch() {
+    @Override
+    public boolean isFollower() {
+        return role instanceof Follower;
+    }
+
+    @Override
+    public long getKnownEpoch() {
         return Math.max(
                 context.getState().getApplied().getEpoch(),
                 role instanceof Follower follower ? follower.getAnnouncement().getEpoch() : 0);

@@ -179,7 +179,11 @@ public final class Witness {
             default -> {
                 WitnessShard shard = shards.get(envelope.getShard());
                 if (serving && shard != null) {
-                    receiveForShard(shard, peer, envelope);
+                    // A coordinator may have sent a seal for the candidate, which gets the reply.
+                    receiveForShard(
+                            shard,
+                            envelope.hasSeal() ? envelope.getSeal().getGrant().getNode() : peer,
+                            envelope);
                 }
             }
         }
@@ -224,13 +228,12 @@ public final class Witness {
                         reply -> messenger.send(
                                 peer, Protos.createReply(envelope).setWitnessAppendReply(reply)));
             }
-            // A coordinator may have sent the seal for the candidate.
+
             case SEAL ->
                 shard.seal(
                         envelope.getSeal(),
                         status -> messenger.send(
-                                envelope.getSeal().getGrant().getNode(),
-                                Protos.createReply(envelope).setWitnessStatus(status)));
+                                peer, Protos.createReply(envelope).setWitnessStatus(status)));
             case WITNESS_QUERY -> answerQuery(shard, peer, envelope);
             case CHUNK_READ -> chunkReads.add(peer, envelope, shard::readPage);
             case CHUNK_PAGE -> messenger.receiveReply(peer, envelope);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A sealed primary commits nothing, and a wrong suspicion costs only time. */
 class FencingTest extends Scenario {
@@ -123,7 +124,7 @@ class FencingTest extends Scenario {
         Machine.DiskImage oldDisk = central.copyDisk();
         PacketFilter eastIsolation = isolate(getMachine("coordinator-east"));
         PacketFilter coordinatorReplies = network.dropPackets(matchTo(eastReplica, MessageCase.COORDINATOR_REPLY));
-        PacketFilter firstSeals = network.holdPackets(matchFrom(standby, MessageCase.SEAL));
+        PacketFilter firstSeals = network.holdPackets(matchSeals(standby));
         operator.failOver(standby);
         awaitMatch(firstSeals);
         isolate(getMachine("coordinator-west"));
@@ -131,7 +132,7 @@ class FencingTest extends Scenario {
         central.start();
         eastIsolation.remove();
         coordinatorReplies.remove();
-        PacketFilter secondSeals = network.holdPackets(matchFrom(eastReplica, MessageCase.SEAL));
+        PacketFilter secondSeals = network.holdPackets(matchSeals(eastReplica));
         operator.failOver(eastReplica);
         awaitMatch(secondSeals);
         List<Packet> seals = new ArrayList<>(firstSeals.removeAndTakePackets());
@@ -299,5 +300,10 @@ class FencingTest extends Scenario {
 
     private void assertOldPrimaryCommitsNothing() {
         assertRefused(tryWrite(clients.createSession(Site.EAST), createRequest()));
+    }
+
+    /** Matches the seals of {@code candidate}, also those that a coordinator sends for it. */
+    private static Predicate<Packet> matchSeals(Machine candidate) {
+        return packet -> packet.envelope().getSeal().getGrant().getNode().equals(candidate.getName());
     }
 }

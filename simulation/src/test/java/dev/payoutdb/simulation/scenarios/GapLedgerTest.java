@@ -68,7 +68,7 @@ class GapLedgerTest extends EvidenceOnlyScenario {
         firstPrimary.crash();
         awaitMatch(appends);
         cluster.runFor(50);
-        standby.crash();
+        standby.crashSilently();
         firstPrimary.start();
         cluster.runFor(200);
         awaitPromotionAfter(() -> operator.failOver(firstPrimary));
@@ -205,7 +205,7 @@ class GapLedgerTest extends EvidenceOnlyScenario {
         getMachine("router-east").crash();
         awaitPromotionAfter(firstPrimary::crash);
         String key = writePayout();
-        standby.crash();
+        standby.crashSilently();
         appends.remove();
         firstPrimary.start();
         cluster.runFor(200);

@@ -160,6 +160,13 @@ abstract class Scenario {
         runUntil("an epoch after " + epoch + " starts", () -> getModel().getEpoch() > epoch);
     }
 
+    /** Returns the milliseconds from {@code fault} until a later epoch has started. */
+    long timePromotion(Runnable fault) {
+        long startMs = cluster.getWorld().scheduler().getNowMs();
+        awaitPromotionAfter(fault);
+        return cluster.getWorld().scheduler().getNowMs() - startMs;
+    }
+
     void awaitSignOff() {
         runUntil("all ledgers are signed off", () -> getModel().areLedgersSignedOff());
     }

@@ -12,9 +12,11 @@ import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.LogSummaryQuery;
 import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.Seal;
+import dev.payoutdb.core.proto.SealTarget;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.TakeEpoch;
 import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -73,6 +75,7 @@ public final class Candidacy {
     private final Map<String, WitnessStatus> sealed = new LinkedHashMap<>();
 
     private final Map<String, LogSummary> nodeLogs = new LinkedHashMap<>();
+    private final List<SealTarget> sealTargets = new ArrayList<>();
     private boolean epochTaken;
     private boolean evidenceSelected;
     private long sealedAtMs;
@@ -92,8 +95,9 @@ public final class Candidacy {
     }
 
     public void start() {
-        LOG.info("Standing for epoch={}, cause={}", grant.getEpoch(), epochStart.getCause());
+        LOG.info("Starting a candidacy for epoch={}, cause={}", grant.getEpoch(), epochStart.getCause());
         recordProgress();
+        context.getWitnesses(inputs.oldWitnessGroup()).forEach(this::awaitForwardedSeal);
         scope.repeat(RESEND_INTERVAL_MS, this::resendRequests);
         if (!isForced()) {
             gapCopy.catchUp(CopyPlan.createCatchUp(context, inputs.survey(), inputs.oldForcedEpoch()));
@@ -119,9 +123,28 @@ public final class Candidacy {
         }
     }
 
+    /** Awaits the reply of {@code witness} to the seal that a coordinator sends once it has stored the epoch. */
+    private void awaitForwardedSeal(String witness) {
+        Cancellable subscription = context.messenger()
+                .subscribe(
+                        witness,
+                        requestId -> sealTargets.add(SealTarget.newBuilder()
+                                .setWitness(witness)
+                                .setRequestId(requestId)
+                                .build()),
+                        reply -> {
+                            receiveGrant(grant);
+                            receiveSealed(witness, reply.getWitnessStatus());
+                        });
+        scope.onClose(subscription::cancel);
+    }
+
     private void takeEpoch() {
         CoordinatorRequest request = CoordinatorRequest.newBuilder()
-                .setTakeEpoch(TakeEpoch.newBuilder().setRecord(inputs.shardRecord()))
+                .setTakeEpoch(TakeEpoch.newBuilder()
+                        .setRecord(inputs.shardRecord())
+                        .setSeal(createSeal())
+                        .addAllSealTargets(sealTargets))
                 .build();
         for (String coordinator : context.getProcessNames(ProcessKind.COORDINATOR)) {
             scope.request(
@@ -152,13 +175,17 @@ public final class Candidacy {
         }
     }
 
-    /** Seals the witnesses. Repeated, this is also the heartbeat that suppresses other nodes' candidacies. */
-    private void sendSeals() {
-        Seal seal = Seal.newBuilder()
+    private Seal createSeal() {
+        return Seal.newBuilder()
                 .setGrant(grant)
                 .setProgress(progress)
                 .setWitnessGroup(context.resolveWitnessGroup(inputs.oldWitnessGroup()))
                 .build();
+    }
+
+    /** Seals the witnesses. Repeated, this is also the heartbeat that suppresses other nodes' candidacies. */
+    private void sendSeals() {
+        Seal seal = createSeal();
         for (String witness : context.getWitnesses(inputs.oldWitnessGroup())) {
             scope.request(
                     witness,

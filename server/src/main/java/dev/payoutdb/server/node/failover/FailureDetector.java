@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.failover;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogPoint;
@@ -10,6 +12,7 @@ import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this node starts a candidacy. While the primary's heartbeats complete, it sends nothing. Otherwise it
- * surveys the witnesses, and starts one when two of them report silence and a seal quorum answers.
+ * surveys the witnesses, and starts one when a seal quorum answers and two of them report that the primary has exited, or has been silent for the failure timeout.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -31,7 +34,9 @@ public final class FailureDetector {
 
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
-    private static final long DAMPING_WINDOW_MS = 30_000;
+    /** How long a witness's notice keeps the survey running. By then the follower suspects a dead primary by itself. */
+    private static final long NOTICE_LIFETIME_MS = 500;
+
     private static final int MAX_DAMPING_FACTOR = 4;
     private static final long WARNING_INTERVAL_MS = 10_000;
     /** A follower of a working primary can be ahead of the survey's last answers. */
@@ -45,6 +50,11 @@ public final class FailureDetector {
 
     /** The node that the detector belongs to. */
     public interface Host {
+        boolean isFollower();
+
+        /** Returns the newest epoch that the node knows to have had an active primary. */
+        long getKnownEpoch();
+
         /** Returns whether the node is a follower that has not heard of a completed heartbeat lately. */
         boolean suspectsPrimary();
 
@@ -61,7 +71,7 @@ public final class FailureDetector {
     private final CatchUp catchUp;
     private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
-    private final List<Long> epochChangesAtMs = new ArrayList<>();
+
     private @Nullable PromotionPlan requestedPlan;
     private long requestedAtMs;
     private long requestedEpoch;
@@ -70,21 +80,22 @@ public final class FailureDetector {
     private long behindSinceMs;
     private long warnedAtMs = ShardContext.NEVER_MS;
 
-    private long observedEpoch;
-    private long observedAtMs;
+    private long notifiedAtMs = ShardContext.NEVER_MS;
+    /** The newest epoch whose holder this node has tried to succeed. That holder's exit starts no second candidacy. */
+    private long challengedEpoch;
 
     public FailureDetector(ShardContext context, Scope scope, Host host) {
         this.context = context;
         this.host = host;
         restores = new RestoreEpochs(context);
-        survey = new Survey(context, scope);
+        survey = new Survey(context, scope, this::evaluateSurvey);
         preconditions = new CandidacyPreconditions(context);
         catchUp = new CatchUp(context);
         scope.onClose(catchUp::stop);
         scope.schedule(0, () -> scope.repeat(POLL_INTERVAL_MS, this::pollIfSuspected));
     }
 
-    /** Stands as soon as that is possible, without waiting for silence, unless someone else succeeds {@code epoch}. */
+    /** Starts a candidacy as soon as that is possible, without waiting for silence, unless someone else succeeds {@code epoch}. */
     public void requestPromotion(PromotionPlan plan, long epoch) {
         requestedPlan = plan;
         requestedEpoch = epoch;
@@ -104,12 +115,38 @@ public final class FailureDetector {
                 + context.environment().random().nextLong(RETRY_BACKOFF_MS);
     }
 
+    /** Takes in a status that {@code witness} sent unasked. A silence is asked for again, because it may have ended since. */
+    public void receiveNotice(String witness, WitnessStatus status) {
+        if (!host.isFollower() || status.getPromise().getEpoch() < host.getKnownEpoch()) {
+            return;
+        }
+        boolean wasSuspected = isPrimarySuspected();
+        notifiedAtMs = context.getMonotonicMs();
+        if (!wasSuspected) {
+            survey.poll();
+        }
+        if (status.hasExitedMs()) {
+            survey.observeStatus(witness, status, notifiedAtMs);
+            evaluateSurvey();
+        }
+    }
+
+    /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
+    public void reportDeposed(long epoch) {
+        survey.reportDeposed(epoch);
+    }
+
+    private boolean isPrimarySuspected() {
+        return host.suspectsPrimary()
+                || (host.isFollower() && context.getMonotonicMs() - notifiedAtMs <= NOTICE_LIFETIME_MS);
+    }
+
     private void pollIfSuspected() {
         if (requestedPlan != null && context.getMonotonicMs() - requestedAtMs > REQUEST_LIFETIME_MS) {
             requestedPlan = null;
         }
-        if (requestedPlan != null || host.suspectsPrimary()) {
-            survey.poll(this::evaluateSurvey);
+        if (requestedPlan != null || isPrimarySuspected()) {
+            survey.poll();
         } else {
             behindEvidence = false;
             catchUp.stop();
@@ -131,7 +168,7 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
-        boolean mayStartCandidacy = host.suspectsPrimary() && context.getMonotonicMs() >= notBeforeMs;
+        boolean mayStartCandidacy = isPrimarySuspected() && context.getMonotonicMs() >= notBeforeMs;
         if (plan == null && mayStartCandidacy && restores.isBackupDue(statuses)) {
             plan = PromotionPlan.createAutomatic(PromotionCause.FORCED_FAILOVER);
         }
@@ -155,6 +192,7 @@ public final class FailureDetector {
         if (plan != null && survey.hasCurrentRecord() && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
             catchUp.stop();
+            challengedEpoch = survey.getHighestPromise().getEpoch();
             host.startElection(createInputs(plan, statuses));
         }
     }
@@ -204,13 +242,15 @@ public final class FailureDetector {
                 && context.getLog().getEnd().getEpoch() == holder.getEpoch()) {
             return PromotionPlan.createAutomatic(PromotionCause.RESTART);
         }
-        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) * getDampingFactor(holder.getEpoch())
-                + getRank(holder.getNode()) * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
+        long rankDelayMs = getRank(holder.getNode()) * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
+        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) * getDampingFactor(statuses) + rankDelayMs;
         long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
-        long silentCount = statuses.stream()
-                .filter(status -> status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs))
+        long deadCount = statuses.stream()
+                .filter(status -> reportsExit(status, holder, rankDelayMs)
+                        || status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs))
                 .count();
-        if (silentCount < 2) {
+        if (deadCount < 2) {
+            survey.pollAtSilence(timeoutMs);
             catchUpIfLikelyDead(statuses, holder);
             return null;
         }
@@ -219,7 +259,7 @@ public final class FailureDetector {
     }
 
     private void catchUpIfLikelyDead(List<WitnessStatus> statuses, EpochGrant holder) {
-        long suspicionMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) / 4;
+        long suspicionMs = FailureTimeouts.getSuspicionMs(context.getTopology());
         long silentCount = statuses.stream()
                 .filter(status -> status.getSilenceMs() >= suspicionMs)
                 .count();
@@ -228,21 +268,23 @@ public final class FailureDetector {
         }
     }
 
+    private boolean reportsExit(WitnessStatus status, EpochGrant holder, long rankDelayMs) {
+        return status.hasExitedMs()
+                && status.getExitedMs() >= rankDelayMs
+                && status.getPromise().equals(holder)
+                && holder.getEpoch() > challengedEpoch;
+    }
+
     /**
-     * Returns 1, plus one for each recent change of epoch. A new primary has its heaviest work just after its promotion, so
-     * on an overloaded machine one wrong suspicion would otherwise cause the next.
+     * Returns 1, plus one for each recent failover whose old primary proved to be alive. A new primary has its heaviest work
+     * just after its promotion, so on an overloaded machine one wrong suspicion would otherwise cause the next.
      */
-    private int getDampingFactor(long promisedEpoch) {
-        long nowMs = context.getMonotonicMs();
-        if (promisedEpoch > observedEpoch) {
-            if (observedEpoch > 0 && nowMs - observedAtMs < DAMPING_WINDOW_MS) {
-                epochChangesAtMs.add(nowMs);
-            }
-            observedEpoch = promisedEpoch;
-        }
-        observedAtMs = nowMs;
-        epochChangesAtMs.removeIf(changedAtMs -> nowMs - changedAtMs > DAMPING_WINDOW_MS);
-        return Math.min(1 + epochChangesAtMs.size(), MAX_DAMPING_FACTOR);
+    private static int getDampingFactor(List<WitnessStatus> statuses) {
+        int falseFailoverCount = statuses.stream()
+                .mapToInt(WitnessStatus::getFalseFailoverCount)
+                .max()
+                .orElse(0);
+        return Math.min(1 + falseFailoverCount, MAX_DAMPING_FACTOR);
     }
 
     /** Returns 0 for the standby, and higher values for the nodes that stand in for it. */
@@ -258,6 +300,11 @@ public final class FailureDetector {
     private Candidacy.Inputs createInputs(PromotionPlan plan, List<WitnessStatus> statuses) {
         long epoch = restores.selectEpoch(survey.getHighestEpoch(), plan);
         ShardRecord previous = survey.getRecord();
+        checkState(
+                epoch > context.getState().getApplied().getEpoch(),
+                "The candidacy's epoch=%s does not exceed the applied epoch=%s",
+                epoch,
+                context.getState().getApplied().getEpoch());
         ShardRecord record = ShardRecord.newBuilder()
                 .setGrant(EpochGrant.newBuilder()
                         .setEpoch(epoch)

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 /** What the coordinators and the witnesses have recently said about the shard. Taking it seals nothing. */
 final class Survey {
     private static final long MAX_AGE_MS = 500;
+    private static final long JITTER_MARGIN_MS = 3;
     private static final long COORDINATOR_POLL_INTERVAL_MS = 250;
     private static final long COORDINATOR_MAX_AGE_MS = 2_000;
 
@@ -25,7 +27,9 @@ final class Survey {
 
     private final ShardContext context;
     private final Scope scope;
+    private final Runnable onAnswer;
     private final Map<String, Observation> observations = new TreeMap<>();
+    private final Map<String, Cancellable> timedQueries = new TreeMap<>();
     private ShardRecord shardRecord = ShardRecord.getDefaultInstance();
     private long coordinatorAskedAtMs = ShardContext.NEVER_MS;
     private long coordinatorAnsweredAtMs = ShardContext.NEVER_MS;
@@ -33,39 +37,77 @@ final class Survey {
     /** The highest promise that a witness had shown when a read through a quorum write began. */
     private long verifiedPromiseEpoch;
 
-    Survey(ShardContext context, Scope scope) {
+    private long deposedEpoch;
+
+    /** {@code onAnswer} runs after each answer. */
+    Survey(ShardContext context, Scope scope, Runnable onAnswer) {
         this.context = context;
         this.scope = scope;
+        this.onAnswer = onAnswer;
     }
 
-    /** Asks everyone once, and runs {@code onAnswer} after each answer. */
-    void poll(Runnable onAnswer) {
+    /** Asks everyone once. */
+    void poll() {
+        context.getWitnesses(shardRecord.getWitnessGroup()).forEach(this::queryWitness);
+        if (context.getMonotonicMs() - coordinatorAskedAtMs >= COORDINATOR_POLL_INTERVAL_MS) {
+            coordinatorAskedAtMs = context.getMonotonicMs();
+            pollCoordinators();
+        }
+    }
+
+    /** Times one more query to each witness so that it arrives when the witness's silence reaches {@code silenceMs}. */
+    void pollAtSilence(long silenceMs) {
+        getRecentObservations().forEach(entry -> {
+            String witness = entry.getKey();
+            Observation last = entry.getValue();
+            long delayMs = last.askedAtMs()
+                    + silenceMs
+                    + JITTER_MARGIN_MS
+                    - last.status().getSilenceMs()
+                    - context.getMonotonicMs();
+            if (delayMs > 0 && delayMs < MAX_AGE_MS) {
+                timedQueries.getOrDefault(witness, () -> {}).cancel();
+                timedQueries.put(witness, scope.schedule(delayMs, () -> queryWitness(witness)));
+            }
+        });
+    }
+
+    private void queryWitness(String witness) {
         long nowMs = context.getMonotonicMs();
-        for (String witness : context.getWitnesses(shardRecord.getWitnessGroup())) {
-            scope.request(
+        String group = context.resolveWitnessGroup(shardRecord.getWitnessGroup());
+        scope.request(
+                witness,
+                context.createMessage()
+                        .setWitnessQuery(
+                                WitnessQuery.newBuilder().setWitnessGroup(group).setDeposedEpoch(deposedEpoch)),
+                MAX_AGE_MS,
+                reply -> {
+                    observeStatus(witness, reply.getWitnessStatus(), nowMs);
+                    onAnswer.run();
+                },
+                () -> {});
+    }
+
+    void observeStatus(String witness, WitnessStatus status, long askedAtMs) {
+        if (context.getWitnesses(shardRecord.getWitnessGroup()).contains(witness)) {
+            observations.merge(
                     witness,
-                    context.createMessage()
-                            .setWitnessQuery(WitnessQuery.newBuilder()
-                                    .setWitnessGroup(context.resolveWitnessGroup(shardRecord.getWitnessGroup()))),
-                    MAX_AGE_MS,
-                    reply -> {
-                        observations.merge(
-                                witness,
-                                new Observation(reply.getWitnessStatus(), nowMs),
-                                (old, latest) -> old.askedAtMs() > latest.askedAtMs() ? old : latest);
-                        onAnswer.run();
-                    },
-                    () -> {});
-        }
-        if (nowMs - coordinatorAskedAtMs >= COORDINATOR_POLL_INTERVAL_MS) {
-            coordinatorAskedAtMs = nowMs;
-            pollCoordinators(onAnswer);
+                    new Observation(status, askedAtMs),
+                    (old, latest) -> old.askedAtMs() > latest.askedAtMs() ? old : latest);
         }
     }
 
-    private void pollCoordinators(Runnable onAnswer) {
+    /** Tells the witnesses that this process has outlived its {@code epoch}. */
+    void reportDeposed(long epoch) {
+        deposedEpoch = epoch;
+        poll();
+    }
+
+    private void pollCoordinators() {
         long promiseEpoch = getHighestPromise().getEpoch();
-        boolean throughQuorumWrite = promiseEpoch > shardRecord.getGrant().getEpoch();
+        // A local read is tried first, because a quorum write crosses the sites twice.
+        boolean throughQuorumWrite = hasRecentCoordinatorAnswer()
+                && promiseEpoch > shardRecord.getGrant().getEpoch();
         CoordinatorRequest read = CoordinatorRequest.newBuilder()
                 .setReadCluster(ReadCluster.newBuilder().setThroughQuorumWrite(throughQuorumWrite))
                 .build();
@@ -98,9 +140,13 @@ final class Survey {
 
     /** Returns whether a coordinator answers, with a record that is not known to be stale. */
     boolean hasCurrentRecord() {
-        return context.getMonotonicMs() - coordinatorAnsweredAtMs <= COORDINATOR_MAX_AGE_MS
+        return hasRecentCoordinatorAnswer()
                 && getHighestPromise().getEpoch()
                         <= Math.max(shardRecord.getGrant().getEpoch(), verifiedPromiseEpoch);
+    }
+
+    private boolean hasRecentCoordinatorAnswer() {
+        return context.getMonotonicMs() - coordinatorAnsweredAtMs <= COORDINATOR_MAX_AGE_MS;
     }
 
     ShardRecord getRecord() {
