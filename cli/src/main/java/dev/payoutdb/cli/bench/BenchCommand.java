@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
             BenchCommand.DrainCommand.class,
             BenchCommand.GatewayDeathCommand.class,
             PartialFailureCommand.class,
+            RoutingCommand.class,
             RoleChangeCommands.SwitchoverCommand.class,
             RoleChangeCommands.ReturnCommand.class,
             RoleChangeCommands.RollingRestartCommand.class,

@@ -59,6 +59,10 @@ public enum Setting {
     WRITE_TIMEOUT_MS(10_000, 1, 50_000),
     /** Whether a primary in another site than the router claims the keys of its payouts. See journal/write-relays.md. */
     DELEGATED_CLAIMS_ENABLED(1, 0, 1),
+    /** The requests with which a starting router gets its code compiled. 0 saves that CPU time. See journal/warm-up.md. */
+    ROUTER_WARM_UP_REQUESTS(100_000, 0, 1_000_000),
+    /** How long a starting router waits for its warm-up before it listens. */
+    ROUTER_WARM_UP_WAIT_MS(5_000, 0, 60_000),
     /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
     MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
     /** How long a router tries to answer a read before it refuses. */
