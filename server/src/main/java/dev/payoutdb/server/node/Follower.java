@@ -1,9 +1,12 @@
 package dev.payoutdb.server.node;
 
+import dev.payoutdb.core.proto.Degradation;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.degradation.DegradationDetector;
+import dev.payoutdb.server.node.failover.FailureDetector;
 import dev.payoutdb.server.node.replication.LogFetcher;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -11,18 +14,18 @@ import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /** A node's time as the standby or a replica: it reports to the primary, and copies its log. */
-final class Follower implements NodeRole {
+final class Follower implements NodeRole, DegradationDetector.Host {
     private static final long REPORT_INTERVAL_MS = 200;
     /** How long after a heartbeat was due the primary is suspected. It covers a report interval and a round trip. */
     private static final long SUSPICION_MARGIN_MS = 350;
 
     private final ShardContext context;
     private final Scope scope;
-    private final BooleanSupplier isBehindEvidence;
+    private final FailureDetector detector;
     private final LogFetcher fetcher;
+    private final DegradationDetector degradation;
     private final SnapshotLoader snapshotLoader;
     private PrimaryAnnouncement announcement = PrimaryAnnouncement.getDefaultInstance();
     private String primary = "";
@@ -30,10 +33,11 @@ final class Follower implements NodeRole {
     private LogPoint durable = LogPoint.getDefaultInstance();
     private int peerIndex;
 
-    Follower(ShardContext context, Scope scope, SnapshotLoader snapshotLoader, BooleanSupplier isBehindEvidence) {
+    Follower(ShardContext context, Scope scope, SnapshotLoader snapshotLoader, FailureDetector detector) {
         this.context = context;
         this.scope = scope;
-        this.isBehindEvidence = isBehindEvidence;
+        degradation = new DegradationDetector(context, scope, this, detector);
+        this.detector = detector;
         fetcher = new LogFetcher(
                 context,
                 scope,
@@ -54,11 +58,17 @@ final class Follower implements NodeRole {
         return fetcher;
     }
 
-    Optional<String> findPrimary() {
+    Degradation getDegradation() {
+        return degradation.getStatus();
+    }
+
+    @Override
+    public Optional<String> findPrimary() {
         return primary.isEmpty() ? Optional.empty() : Optional.of(primary);
     }
 
-    PrimaryAnnouncement getAnnouncement() {
+    @Override
+    public PrimaryAnnouncement getAnnouncement() {
         return announcement;
     }
 
@@ -90,7 +100,7 @@ final class Follower implements NodeRole {
     /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind for promotion. */
     private Optional<String> selectSource() {
         List<String> peers = context.getPeerNodes();
-        if (suspectsPrimary() && isBehindEvidence.getAsBoolean() && !peers.isEmpty()) {
+        if (suspectsPrimary() && detector.isBehindEvidence() && !peers.isEmpty()) {
             // A source stays selected while it has more to give.
             peerIndex += fetcher.madeProgress() ? 0 : 1;
             return Optional.of(peers.get(peerIndex % peers.size()));
@@ -118,6 +128,7 @@ final class Follower implements NodeRole {
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
+                .setEligible(degradation.isEligible())
                 .setLacksState(context.stateMachine().isRepairing())
                 .setNodeSitesHash(AgreedFields.hashNodeSites(
                         AgreedFields.getNodeSites(context.environment().getTopology(), context.shard())))

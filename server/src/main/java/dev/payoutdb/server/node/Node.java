@@ -25,6 +25,7 @@ import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
 import dev.payoutdb.server.node.replication.StateRepair;
 import dev.payoutdb.server.node.shard.HistoryGuard;
+import dev.payoutdb.server.node.shard.ObserverTable;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateMachine;
@@ -87,7 +88,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 new Messenger(environment, this::receiveEnvelope),
                 logStore,
                 stateMachine,
-                historyGuard);
+                historyGuard,
+                new ObserverTable(environment));
         nodeScope = context.createScope();
         roleScope = context.createScope();
         snapshotLoader = new SnapshotLoader(context, nodeScope, store);
@@ -194,8 +196,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             detector.reportDeposed(ownEpoch);
         }
 
-        Follower follower =
-                transitionTo(scope -> new Follower(context, scope, snapshotLoader, detector::isBehindEvidence));
+        Follower follower = transitionTo(scope -> new Follower(context, scope, snapshotLoader, detector));
 
         follower.start();
         publishRole();
@@ -397,6 +398,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             status.setCandidateEpoch(ownEpoch);
         }
         reads.getStalenessMs().ifPresent(status::setStalenessMs);
+        findFollower().map(Follower::getDegradation).ifPresent(status::setDegradation);
         if (role instanceof Primary primary && primary.isActive()) {
             status.setPrimaryStatus(primary.getStatus());
         }

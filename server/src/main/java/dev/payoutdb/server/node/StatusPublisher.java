@@ -28,6 +28,9 @@ final class StatusPublisher {
     /** {@code primary} is this node's role, if it has that one. */
     void sendStatus(String peer, Envelope request, @Nullable Primary primary) {
         lastQueryAtMs.put(peer, context.getMonotonicMs());
+        if (request.getStatusQuery().hasReachability()) {
+            context.observers().recordReport(peer, request.getStatusQuery().getReachability());
+        }
         if (primary == null || !request.getStatusQuery().getConfirmEpoch()) {
             sendReply(peer, request, statusSource.get());
         } else if (primary.canConfirmEpoch()) {

@@ -47,7 +47,7 @@ public final class DegradationDetector {
     private final ShardContext context;
     private final Scope scope;
     private final Host host;
-    private final ObserverTable observers;
+
     private final FailureDetector failureDetector;
     private final CommitProbe probe;
     private EpochState state = new EpochState(0, 0);
@@ -81,12 +81,11 @@ public final class DegradationDetector {
         }
     }
 
-    public DegradationDetector(
-            ShardContext context, Scope scope, Host host, ObserverTable observers, FailureDetector failureDetector) {
+    public DegradationDetector(ShardContext context, Scope scope, Host host, FailureDetector failureDetector) {
         this.context = context;
         this.scope = scope;
         this.host = host;
-        this.observers = observers;
+
         this.failureDetector = failureDetector;
         probe = new CommitProbe(context, scope);
     }
@@ -130,12 +129,15 @@ public final class DegradationDetector {
             status = Degradation.getDefaultInstance();
         }
         PrimaryExamination examination =
-                new PrimaryExamination(context, host.findPrimary().orElseThrow(), announcement, observers, probe);
+                new PrimaryExamination(context, host.findPrimary().orElseThrow(), announcement, probe);
         eligibleAtMs = examination.findIneligibility().isEmpty() && !examination.isFollowerSlower()
                 ? nowMs
                 : ShardContext.NEVER_MS;
         Optional<Diagnosis> diagnosis = examination.diagnose();
-        scheduleProbe(diagnosis.isPresent() || observers.isSilenceReported() ? ALERT_INTERVAL_MS : IDLE_INTERVAL_MS);
+        scheduleProbe(
+                diagnosis.isPresent() || context.observers().isSilenceReported()
+                        ? ALERT_INTERVAL_MS
+                        : IDLE_INTERVAL_MS);
         if (diagnosis.isEmpty() || diagnosis.get().kind() != state.kind) {
             state.kind = diagnosis.map(Diagnosis::kind).orElse(null);
             state.diagnosedAtMs = nowMs;

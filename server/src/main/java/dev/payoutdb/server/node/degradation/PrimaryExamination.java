@@ -16,12 +16,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The rules by which a follower judges the primary and itself at one instant. See journal/degraded-primaries.md. */
-record PrimaryExamination(
-        ShardContext context,
-        String primary,
-        PrimaryAnnouncement announcement,
-        ObserverTable observers,
-        CommitProbe probe) {
+record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncement announcement, CommitProbe probe) {
+
     /** TCP's third retransmission ends an outage of just under 1 s only after 1.4 s and three round trips. */
     private static final long MIN_UNREACHABLE_MS = 2_000;
 
@@ -60,7 +56,8 @@ record PrimaryExamination(
             return Optional.of("is reloading its state");
         }
         List<String> missing = listMissing(ProcessKind.ROUTER);
-        if (missing.isEmpty() && observers.listConnected(ProcessKind.GATEWAY).isEmpty()) {
+        if (missing.isEmpty()
+                && context.observers().listConnected(ProcessKind.GATEWAY).isEmpty()) {
             missing = listMissing(ProcessKind.GATEWAY);
         }
         return missing.isEmpty() ? Optional.empty() : Optional.of("is cut off from " + String.join(", ", missing));
@@ -102,9 +99,9 @@ record PrimaryExamination(
     }
 
     private Optional<Diagnosis> findGatewayCut() {
-        List<String> silent = observers.listReporting(ProcessKind.GATEWAY, this::showsCut);
+        List<String> silent = context.observers().listReporting(ProcessKind.GATEWAY, this::showsCut);
         if (silent.isEmpty()
-                || !silent.equals(observers.listConnected(ProcessKind.GATEWAY))
+                || !silent.equals(context.observers().listConnected(ProcessKind.GATEWAY))
                 || !listMissing(ProcessKind.GATEWAY).isEmpty()) {
             return Optional.empty();
         }
@@ -112,13 +109,13 @@ record PrimaryExamination(
     }
 
     private Optional<Diagnosis> findRouterCut() {
-        List<String> silent = observers.listReporting(ProcessKind.ROUTER, this::showsCut);
+        List<String> silent = context.observers().listReporting(ProcessKind.ROUTER, this::showsCut);
         if (silent.isEmpty()) {
             return Optional.empty();
         }
-        int routerCount = observers.listConnected(ProcessKind.ROUTER).size()
+        int routerCount = context.observers().listConnected(ProcessKind.ROUTER).size()
                 + listMissing(ProcessKind.ROUTER).size();
-        boolean outage = observers
+        boolean outage = context.observers()
                         .listReporting(ProcessKind.ROUTER, report -> showsCut(report) && !report.getRelayed())
                         .size()
                 == routerCount;
@@ -146,7 +143,7 @@ record PrimaryExamination(
     private List<String> listMissing(ProcessKind kind) {
         List<String> missing = new ArrayList<>(context.getProcessNames(kind));
         missing.retainAll(announcement.getHealth().getObserversList());
-        missing.removeAll(observers.listConnected(kind));
+        missing.removeAll(context.observers().listConnected(kind));
         return missing;
     }
 

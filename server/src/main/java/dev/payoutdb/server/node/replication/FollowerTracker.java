@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
+import dev.payoutdb.core.proto.PrimaryHealth;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.Leadership;
@@ -12,6 +13,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ public final class FollowerTracker {
     private final Scope scope;
     private final Leadership leadership;
     private final LongSupplier completedHeartbeat;
+    private final QuarantineTimer quarantine;
     private final Map<String, Progress> followers = new HashMap<>();
     private final long startedAtMs;
     private Set<String> lostSites = Set.of();
@@ -39,6 +42,7 @@ public final class FollowerTracker {
     private long slowestPosition;
 
     public FollowerTracker(ShardContext context, Scope scope, Leadership leadership, LongSupplier completedHeartbeat) {
+        quarantine = new QuarantineTimer(context);
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;
@@ -47,6 +51,7 @@ public final class FollowerTracker {
     }
 
     public void start() {
+        quarantine.start(scope);
         scope.repeat(
                 ANNOUNCE_INTERVAL_MS,
                 () -> context.getPeerNodes().stream()
@@ -68,8 +73,28 @@ public final class FollowerTracker {
                         .setPrimaryAnnouncement(PrimaryAnnouncement.newBuilder()
                                 .setEpoch(leadership.getEpoch())
                                 .setStandby(getStandby())
+                                .setHealth(createHealth())
                                 .setCompletedHeartbeat(completedHeartbeat.getAsLong())
                                 .setWitnessGroup(leadership.shardRecord().getWitnessGroup())));
+    }
+
+    private PrimaryHealth createHealth() {
+        List<String> peers = context.getPeerNodes();
+        return PrimaryHealth.newBuilder()
+                .addAllObservers(context.observers().listConnected())
+                .addAllEligibleNodes(peers.stream().filter(this::isEligible).toList())
+                .addAllQuarantinedNodes(
+                        peers.stream().filter(quarantine::isQuarantined).toList())
+                .setBackoffMs(quarantine.getBackoffMs())
+                .setCommittedPosition(context.getLog().getCommittedPosition())
+                .setManualSignOff(context.getTopology().isManualSignOff())
+                .setEvidenceOnly(!context.areRemoteBodiesEnabled())
+                .build();
+    }
+
+    /** Returns whether {@code follower} would be a healthy primary by its own report, and is not quarantined. */
+    public boolean isEligible(String follower) {
+        return isReachable(follower) && getReport(follower).getEligible() && !quarantine.isQuarantined(follower);
     }
 
     private void pollLostSites() {
@@ -107,7 +132,11 @@ public final class FollowerTracker {
 
         return successors.stream()
                 .filter(node -> isNew() || isReachable(node))
-                .findFirst()
+                // A quarantined node ranks last in its region, and last of all while it is still unhealthy.
+                .min(Comparator.comparing((String node) -> quarantine.isQuarantined(node)
+                                && !getReport(node).getEligible())
+                        .thenComparing(context::isInOwnSite)
+                        .thenComparing(quarantine::isQuarantined))
                 .orElse(successors.isEmpty() ? "" : successors.getFirst());
     }
 

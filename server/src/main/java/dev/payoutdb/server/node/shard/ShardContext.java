@@ -25,7 +25,8 @@ public record ShardContext(
         Messenger messenger,
         LogStore logStore,
         StateMachine stateMachine,
-        HistoryGuard historyGuard) {
+        HistoryGuard historyGuard,
+        ObserverTable observers) {
 
     /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */
     public static final long NEVER_MS = Long.MIN_VALUE / 2;

@@ -1,9 +1,9 @@
-package dev.payoutdb.server.node.degradation;
+package dev.payoutdb.server.node.shard;
 
 import dev.payoutdb.core.proto.ReachabilityReport;
+import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
-import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.StatusPolls;
 import java.util.List;
 import java.util.Map;
@@ -14,20 +14,22 @@ import java.util.function.Predicate;
 public final class ObserverTable {
     private record Entry(ProcessSpec observer, ReachabilityReport report, long receivedAtMs) {}
 
-    private final ShardContext context;
+    private final Environment environment;
 
     /** By peer name, so a router has one entry for each event loop. */
     private final Map<String, Entry> entries = new TreeMap<>();
 
-    public ObserverTable(ShardContext context) {
-        this.context = context;
+    public ObserverTable(Environment environment) {
+        this.environment = environment;
     }
 
     public void recordReport(String peer, ReachabilityReport report) {
         int loopSuffixIndex = peer.indexOf('#');
-        context.getTopology()
+        environment
+                .getTopology()
                 .findProcess(loopSuffixIndex < 0 ? peer : peer.substring(0, loopSuffixIndex))
-                .ifPresent(observer -> entries.put(peer, new Entry(observer, report, context.getMonotonicMs())));
+                .ifPresent(observer -> entries.put(
+                        peer, new Entry(observer, report, environment.loop().monotonicMillis())));
     }
 
     /** Returns the observers that this node exchanges messages with. */
@@ -35,21 +37,21 @@ public final class ObserverTable {
         return listObservers(_ -> true);
     }
 
-    List<String> listConnected(ProcessKind kind) {
+    public List<String> listConnected(ProcessKind kind) {
         return listObservers(entry -> entry.observer().kind() == kind);
     }
 
     /** Returns the connected observers of {@code kind} whose report matches {@code filter}. */
-    List<String> listReporting(ProcessKind kind, Predicate<ReachabilityReport> filter) {
+    public List<String> listReporting(ProcessKind kind, Predicate<ReachabilityReport> filter) {
         return listObservers(entry -> entry.observer().kind() == kind && filter.test(entry.report()));
     }
 
-    boolean isSilenceReported() {
+    public boolean isSilenceReported() {
         return !listObservers(entry -> entry.report().getSilenceMs() > 0).isEmpty();
     }
 
     private List<String> listObservers(Predicate<Entry> filter) {
-        long oldestMs = context.getMonotonicMs() - StatusPolls.getMaxSilenceMs(context.getTopology());
+        long oldestMs = environment.loop().monotonicMillis() - StatusPolls.getMaxSilenceMs(environment.getTopology());
         return entries.values().stream()
                 .filter(entry -> entry.receivedAtMs() >= oldestMs && filter.test(entry))
                 .map(entry -> entry.observer().name())
