@@ -581,7 +581,8 @@ paths:
       tags: [operations]
       summary: Move the primary role without a gap
       description: >-
-        The reply waits up to 30 s for the new epoch.
+        The reply waits up to 30 s for the new epoch. A target outside the preferred site pins the primary, and one inside
+        unpins it.
       parameters:
         - $ref: '#/components/parameters/Shard'
         - $ref: '#/components/parameters/SessionToken'
@@ -593,6 +594,44 @@ paths:
           description: The new epoch has a primary.
           headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Promotion'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/pin:
+    post:
+      operationId: pinPrimary
+      tags: [operations]
+      summary: Stop the return of the primary role to the preferred site
+      description: Failovers and other switchovers still happen.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: Committed.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PinState'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/shards/{shard}/unpin:
+    post:
+      operationId: unpinPrimary
+      tags: [operations]
+      summary: Let the primary role return to the preferred site
+      description: The reply does not wait for the return.
+      parameters:
+        - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
+      responses:
+        '200':
+          description: Committed.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PinState'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/shards/{shard}/configuration/confirm:
@@ -1605,6 +1644,14 @@ components:
         pause_version:
           $ref: '#/components/schemas/OptionalCount'
           description: Changes with each pause.
+        placement:
+          description: Null while the router knows no primary.
+          type: [object, 'null']
+          required: [preferred_site, pinned_by, return_blocker]
+          properties:
+            preferred_site: {type: string, description: The site of the shard's first node in the topology.}
+            pinned_by: {$ref: '#/components/schemas/OptionalAttribution'}
+            return_blocker: {type: [string, 'null'], description: Why a primary in another site has not returned.}
         nodes:
           type: array
           items:
@@ -1685,6 +1732,12 @@ components:
         epoch: {$ref: '#/components/schemas/Position'}
         primary: {type: string}
         ledger_id: {type: string}
+    PinState:
+      type: object
+      required: [shard, pinned]
+      properties:
+        shard: {type: integer}
+        pinned: {type: boolean}
     OutboxState:
       type: object
       required: [shard, outbox_paused, pause_version]
@@ -1714,6 +1767,10 @@ components:
         cause:
           type: string
           enum: [new_cluster, restart, switchover, automatic_failover, operator_failover, forced_failover, restore]
+        trigger:
+          description: Why the role left a primary that was running.
+          type: [string, 'null']
+          enum: [operator_request, shutdown, preferred_site, damaged_state, degraded, null]
         requested_by: {$ref: '#/components/schemas/OptionalAttribution'}
         replay_position: {$ref: '#/components/schemas/Position', description: The gap starts after this position.}
         end_position: {$ref: '#/components/schemas/Position'}
@@ -1877,7 +1934,7 @@ components:
           type: string
           enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
                  settle_conflict, cancel, cancel_pay_run, write_off,
-                 confirm_configuration, accept_receipts, declare_other_systems]
+                 confirm_configuration, accept_receipts, declare_other_systems, pin_primary, unpin_primary]
         key_prefixes: {type: array, items: {type: string}}
         field: {type: string}
         value: {type: string}

@@ -59,6 +59,19 @@ function openSwitchoverDialog([shard]) {
   });
 }
 
+function openPinDialog([shard]) {
+  const { pinned_by: pinnedBy, preferred_site: site } = shard.placement;
+  const [label, action, text] = pinnedBy
+    ? ['Unpin', 'unpin', `${pinnedBy.actor} pinned it: "${pinnedBy.reason}". Once unpinned, the role returns to ${site}.`]
+    : ['Pin', 'pin', `The role will not return to ${site} until you unpin it. Failovers still happen.`];
+  openActionDialog({
+    title: `${label} the primary of shard ${shard.shard}`,
+    description: html('p', text),
+    submitLabel: label,
+    submit: ({ reason }) => postShardActions([shard], action, () => ({ reason })),
+  });
+}
+
 /** Returns a button that opens a dialog for `shards`, or false if there are none. */
 const createShardButton = (label, shards, openDialog) =>
   shards.length > 0 && createOperatorButton(label, () => openDialog(shards));
@@ -71,6 +84,12 @@ export const createResumeButton = (label, shards) =>
 
 export const createSwitchoverButton = (shard) =>
   createShardButton('Switch over', listSwitchoverTargets(shard).length > 0 ? [shard] : [], openSwitchoverDialog);
+
+/** A primary in its preferred site needs no pin. */
+export function createPinButton(shard) {
+  const { pinned_by: pinnedBy, return_blocker: returnBlocker } = shard.placement ?? {};
+  return createShardButton(pinnedBy ? 'Unpin' : 'Pin', pinnedBy || returnBlocker ? [shard] : [], openPinDialog);
+}
 
 /** `site` is an item of `/v1/sites`. */
 export function createSiteButton({ site, lost, version }, onChange) {

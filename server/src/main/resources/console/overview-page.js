@@ -1,7 +1,7 @@
 // The state of the cluster, with whatever needs an operator first.
 
 import { createLagChart, createShareBar, createSparkline } from './chart.js';
-import { createPauseButton, createResumeButton, createSwitchoverButton } from './cluster-actions.js';
+import { createPauseButton, createPinButton, createResumeButton, createSwitchoverButton } from './cluster-actions.js';
 import { createAmounts, createBadge, createCard, createEmptyState, createTable, createTile } from './components.js';
 import { html, updateChildren } from './dom.js';
 import { formatCount, formatDuration, formatLabel, sumBy } from './format.js';
@@ -120,7 +120,12 @@ function createShardCard() {
     html(
       'tr',
       html('th', { scope: 'row' }, shard.shard),
-      html('td', createBadge(shard.state), shard.outbox_paused && createBadge('outbox_paused')),
+      html(
+        'td',
+        createBadge(shard.state),
+        shard.outbox_paused && createBadge('outbox_paused'),
+        shard.placement?.pinned_by && createBadge('pinned'),
+      ),
       html('td.number', shard.epoch),
       sites.map((site) => html('td.wrapped', shard.nodes.filter((node) => node.site === site).map(createNode))),
       html(
@@ -137,6 +142,7 @@ function createShardCard() {
         createPauseButton('Pause', [shard]),
         createResumeButton('Resume', [shard]),
         createSwitchoverButton(shard),
+        createPinButton(shard),
       ),
     ),
   );

@@ -26,6 +26,7 @@ import dev.payoutdb.cli.operator.LedgerCommand;
 import dev.payoutdb.cli.operator.OutboxCommand;
 import dev.payoutdb.cli.operator.PayRunCommand;
 import dev.payoutdb.cli.operator.PayoutCommand;
+import dev.payoutdb.cli.operator.PlacementCommand;
 import dev.payoutdb.cli.operator.PromotionCommand;
 import dev.payoutdb.cli.operator.ReceiptsCommand;
 import dev.payoutdb.cli.operator.ReissueCommand;
@@ -81,6 +82,8 @@ public final class PayoutdbCommand {
             ConfigurationCommand.class,
             PromotionCommand.FailoverCommand.class,
             PromotionCommand.SwitchoverCommand.class,
+            PlacementCommand.PinCommand.class,
+            PlacementCommand.UnpinCommand.class,
             SiteCommand.class,
             ActionsCommand.class,
             AuditCommand.class,

@@ -11,6 +11,7 @@ import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.PayRunCount;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.PinState;
 import dev.payoutdb.client.model.Promotion;
 import dev.payoutdb.client.model.ReceiptStatus;
 import dev.payoutdb.client.model.Resolution;
@@ -265,10 +266,19 @@ public final class OperatorClient {
         return postVersionedAction("/v1/shards/" + shard + "/outbox/resume", reason, pauseVersion, OutboxState.class);
     }
 
-    /** Moves the primary role without a gap, to {@code target} or by default to the standby. */
+    /** Moves the primary role without a gap, to {@code target} or by default to the standby. Outside the preferred site, that pins it. */
     public Promotion switchOver(int shard, long expectedEpoch, @Nullable String target, String reason) {
         return postPromotion(
                 shard, "switchover", new PromotionRequest(expectedEpoch, reason, target, null, null, null));
+    }
+
+    /** Stops the return of the shard's primary role to the preferred site. Failovers still happen. */
+    public PinState pinPrimary(int shard, String reason) {
+        return postAction("/v1/shards/" + shard + "/pin", reason, PinState.class);
+    }
+
+    public PinState unpinPrimary(int shard, String reason) {
+        return postAction("/v1/shards/" + shard + "/unpin", reason, PinState.class);
     }
 
     /** Promotes a follower without the primary. What it has not received becomes a gap ledger. */

@@ -14,6 +14,7 @@ public record GapLedger(
         @Nullable String oldPrimary,
         String newPrimary,
         String cause,
+        @Nullable String trigger,
         @Nullable Attribution requestedBy,
         long replayPosition,
         long endPosition,

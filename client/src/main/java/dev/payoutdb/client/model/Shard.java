@@ -22,12 +22,23 @@ public record Shard(
         @Nullable Long unresolvedCount,
         @Nullable Long lateReceiptCount,
         @Nullable Boolean outboxPaused,
+        @Nullable Placement placement,
         List<Node> nodes,
         List<Witness> witnesses,
         List<Gateway> gateways) {
     public Optional<Node> findNode(@Nullable String name) {
         return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
     }
+
+    /**
+     * Where the primary belongs.
+     *
+     * @param returnBlocker why a primary in another site has not returned to {@code preferredSite}
+     */
+    public record Placement(
+            String preferredSite,
+            @Nullable Attribution pinnedBy,
+            @Nullable String returnBlocker) {}
 
     /** A copy of the shard. */
     public record Node(

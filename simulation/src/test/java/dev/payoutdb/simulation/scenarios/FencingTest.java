@@ -127,6 +127,8 @@ class FencingTest extends Scenario {
         PacketFilter firstSeals = network.holdPackets(matchSeals(standby));
         operator.failOver(standby);
         awaitMatch(firstSeals);
+        // The requests to the other coordinators end too.
+        cluster.runFor(100);
         isolate(getMachine("coordinator-west"));
         central.restoreDisk(oldDisk);
         central.start();

@@ -138,6 +138,7 @@ public final class ApiModel {
             long replayPosition,
             long endPosition,
             String cause,
+            @Nullable String trigger,
             boolean complete,
             boolean signedOff,
             @Nullable String promotedAt,

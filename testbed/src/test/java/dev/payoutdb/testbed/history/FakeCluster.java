@@ -54,6 +54,7 @@ final class FakeCluster implements ClusterView {
                 replayPosition,
                 endPosition,
                 "automatic_failover",
+                null,
                 true,
                 true,
                 formatTime(promotedMicros),

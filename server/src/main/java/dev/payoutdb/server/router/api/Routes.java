@@ -111,6 +111,8 @@ final class Routes {
         addGet("/v1/shards", OPERATOR_READ, endpoints::listShards, CURSOR, LIMIT);
         addGet("/v1/shards/{shard}", OPERATOR_READ, endpoints::getShard);
         addPost("/v1/shards/{shard}/failover", OPERATOR_WRITE, endpoints::failOver);
+        addPost("/v1/shards/{shard}/pin", OPERATOR_WRITE, exchange -> endpoints.setPrimaryPinned(exchange, true));
+        addPost("/v1/shards/{shard}/unpin", OPERATOR_WRITE, exchange -> endpoints.setPrimaryPinned(exchange, false));
         addPost("/v1/shards/{shard}/switchover", OPERATOR_WRITE, endpoints::switchOver);
         addPost("/v1/shards/{shard}/configuration/confirm", OPERATOR_WRITE, endpoints::confirmConfiguration);
         addPost(

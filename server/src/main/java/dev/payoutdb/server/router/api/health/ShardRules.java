@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PeerHealth;
+import dev.payoutdb.core.proto.Placement;
 import dev.payoutdb.core.proto.PrimaryStatus;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.Total;
@@ -82,6 +83,7 @@ final class ShardRules {
                 continue;
             }
             PrimaryStatus status = shard.getPrimaryStatus();
+            checkPlacement(shard, status.getPlacement());
             if (status.getState() == NodeStatus.ShardState.AWAITING_SIGN_OFF) {
                 addProblem(
                         shard,
@@ -116,6 +118,26 @@ final class ShardRules {
                                 .formatted(PaymentProgress.CLUSTER_TIMEOUT_MS / 1_000),
                         "Check the bank, and read the gateways' logs.");
             }
+        }
+    }
+
+    private void checkPlacement(ShardView shard, Placement placement) {
+        if (placement.hasPinnedBy()) {
+            sink.add(
+                    "primary_pinned",
+                    Severity.INFO,
+                    SUBJECT_PREFIX + shard.shard(),
+                    "%s has pinned the primary, so its role does not return to site %s."
+                            .formatted(placement.getPinnedBy().getActor(), placement.getPreferredSite()),
+                    "When that is no longer needed: payoutdb unpin");
+        } else if (!placement.getReturnBlocker().isEmpty()) {
+            sink.add(
+                    "primary_outside_preferred_site",
+                    Severity.INFO,
+                    SUBJECT_PREFIX + shard.shard(),
+                    "The primary role has not yet returned to site %s, so acknowledgements may be slower. %s"
+                            .formatted(placement.getPreferredSite(), placement.getReturnBlocker()),
+                    "It returns by itself. To prevent that: payoutdb pin");
         }
     }
 

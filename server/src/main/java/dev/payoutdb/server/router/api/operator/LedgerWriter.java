@@ -11,6 +11,7 @@ import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerView;
+import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.proto.Restore;
 import dev.payoutdb.core.proto.StoredLedger;
@@ -51,6 +52,9 @@ final class LedgerWriter {
         JsonValues.writeOptionalString(json, "old_primary", start.getOldPrimary());
         json.writeStringField("new_primary", start.getPrimary());
         json.writeStringField("cause", JsonValues.getLabel(start.getCause()));
+        json.writeStringField(
+                "trigger",
+                start.getTrigger() == PromotionTrigger.NO_TRIGGER ? null : JsonValues.getLabel(start.getTrigger()));
         writeAttribution(json, "requested_by", start.getAttribution());
         json.writeNumberField("replay_position", start.getReplayPosition());
         json.writeNumberField("end_position", ledger.getEndPosition());

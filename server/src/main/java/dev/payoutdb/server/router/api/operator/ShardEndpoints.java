@@ -91,6 +91,22 @@ public final class ShardEndpoints {
         });
     }
 
+    public void setPrimaryPinned(Exchange exchange, boolean pinned) {
+        int shard = client.getPathShard(exchange);
+        OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, List.of("reason"), request -> {
+            OperatorAction action = OperatorAction.newBuilder()
+                    .setAttribution(request.getAttribution(exchange))
+                    .setSetPrimaryPinned(pinned)
+                    .build();
+            exchange.continueAfter(
+                    client.performAction(exchange, shard, action),
+                    _ -> exchange.replyObject(json -> {
+                        json.writeNumberField("shard", shard);
+                        json.writeBooleanField("pinned", pinned);
+                    }));
+        });
+    }
+
     public void confirmConfiguration(Exchange exchange) {
         int shard = client.getPathShard(exchange);
         OperatorRequest.read(

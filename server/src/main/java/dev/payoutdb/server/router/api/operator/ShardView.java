@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PeerHealth;
+import dev.payoutdb.core.proto.Placement;
 import dev.payoutdb.core.proto.PrimaryStatus;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
@@ -151,6 +152,7 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         writeOptionalNumber(json, "late_receipt_count", known, status.getLateReceiptCount());
         json.writeObjectField("outbox_paused", known ? status.getOutboxPaused() : null);
         writeOptionalNumber(json, "pause_version", known, status.getPauseVersion());
+        writePlacement(json, status);
         writeArray(json, "nodes", nodes, this::writeNode);
         writeArray(json, "witnesses", status.getWitnessesList(), (_, witness) -> {
             startPeer(json, witness, topology);
@@ -163,6 +165,19 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
             startPeer(json, gateway, topology);
             json.writeEndObject();
         });
+        json.writeEndObject();
+    }
+
+    private static void writePlacement(JsonGenerator json, PrimaryStatus status) throws IOException {
+        if (!status.hasPlacement()) {
+            json.writeNullField("placement");
+            return;
+        }
+        Placement placement = status.getPlacement();
+        json.writeObjectFieldStart("placement");
+        json.writeStringField("preferred_site", placement.getPreferredSite());
+        JsonValues.writeAttribution(json, "pinned_by", placement.getPinnedBy());
+        JsonValues.writeOptionalString(json, "return_blocker", placement.getReturnBlocker());
         json.writeEndObject();
     }
 
