@@ -3,10 +3,10 @@ package dev.payoutdb.server.gateway;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Refusal;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
-import dev.payoutdb.server.gateway.RefusalChecks.Verdict;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayDeque;
@@ -36,10 +36,20 @@ final class BatchSender {
     private static final long MAX_PREFETCH_WAIT_MS = 250;
     private static final long RATE_WINDOW_MS = 250;
 
+    /** The gateway is impaired once this many requests in succession were not written. */
+    private static final int MAX_CONSECUTIVE_UNWRITTEN = 3;
+
+    /** A provider that has answered nothing for this long may be cut off from this gateway alone. */
+    private static final long MIN_SILENCE_MS = 1_000;
+
+    /** By this time the adapter has probed a silent provider, and is unready if it is cut off. */
+    private static final long MAX_SILENCE_MS = 10_000;
+
     /**
      * One submission.
      *
      * @param answerCount the sender's count when the request was sent
+     * @param unwrittenCount its {@code consecutiveUnwrittenCount} at that time
      * @param history the earlier rejections of its payouts
      */
     private record Request(
@@ -47,6 +57,7 @@ final class BatchSender {
             CircuitBreaker.Admission admission,
             long byteCount,
             long answerCount,
+            int unwrittenCount,
             RejectedPayouts.History history) {}
 
     private final Environment environment;
@@ -60,18 +71,18 @@ final class BatchSender {
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
     private final CircuitBreaker breaker;
-    private final RefusalChecks refusalChecks;
+    private final GatewayHealth health;
     private final RejectedPayouts rejectedPayouts = new RejectedPayouts();
     /** The send times of the unanswered requests, oldest first. */
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
 
     private int queuedPayoutCount;
     private long queuedByteCount;
-    /** Includes the refused requests that are being checked, as does {@link #unsettledByteCount}. */
     private int inFlightRequestCount;
 
     private long unsettledByteCount;
-    private int checkedPayoutCount;
+    private int consecutiveUnwrittenCount;
+    private String lastAnsweredKey = "";
     private long answerCount;
     private long lastAnswerAtMs;
 
@@ -81,7 +92,8 @@ final class BatchSender {
             RequestLimiter limiter,
             ReceiptStore store,
             List<ShardPuller> pullers,
-            WriteGrants grants) {
+            WriteGrants grants,
+            GatewayHealth health) {
         this.environment = environment;
         this.provider = provider;
         this.limiter = limiter;
@@ -90,7 +102,7 @@ final class BatchSender {
         this.grants = grants;
         this.lastAnswerAtMs = environment.loop().monotonicMillis();
         this.breaker = new CircuitBreaker(lastAnswerAtMs);
-        this.refusalChecks = new RefusalChecks(environment.loop(), provider, limiter);
+        this.health = health;
         this.requestSizes = environment.metrics().summary("payoutdb.gateway.request.payouts");
         this.requestDurations = environment.metrics().timer("payoutdb.gateway.request.duration");
     }
@@ -101,11 +113,9 @@ final class BatchSender {
         queuedByteCount += batch.getByteCount();
     }
 
-    /** Advances the time, and continues the checks of refused requests, which also end while the gateway drains. */
     void checkTimeouts(long nowMs) {
         breaker.advanceTo(nowMs, getMaxInFlightPayouts());
         rejectedPayouts.removeExpiredEntries(nowMs);
-        refusalChecks.sendLookups(nowMs);
     }
 
     private int getMaxInFlightPayouts() {
@@ -116,8 +126,23 @@ final class BatchSender {
         return breaker;
     }
 
-    RefusalChecks getRefusalChecks() {
-        return refusalChecks;
+    String getLastAnsweredKey() {
+        return lastAnsweredKey;
+    }
+
+    /** Returns whether a request is overdue, and none has been answered since it was sent. */
+    boolean isProviderSilent(long nowMs) {
+        return sendTimesMs.stream()
+                .anyMatch(sentAtMs -> sentAtMs >= lastAnswerAtMs
+                        && nowMs - sentAtMs >= MIN_SILENCE_MS
+                        && nowMs - sentAtMs < MAX_SILENCE_MS);
+    }
+
+    /** Returns whether the provider answers promptly, so that it could probably take another gateway's requests too. */
+    boolean isProviderResponsive(long nowMs) {
+        return !breaker.isRecovering()
+                && nowMs - lastAnswerAtMs <= MAX_PREFETCH_WAIT_MS
+                && (hasCapacity() || getOldestRequestAgeMs(nowMs) <= MAX_PREFETCH_WAIT_MS);
     }
 
     long getOldestRequestAgeMs(long nowMs) {
@@ -140,9 +165,7 @@ final class BatchSender {
     }
 
     private boolean hasCapacity() {
-        return breaker.hasCapacity()
-                && unsettledByteCount < MAX_UNSETTLED_BYTES
-                && checkedPayoutCount < getMaxInFlightPayouts();
+        return breaker.hasCapacity() && unsettledByteCount < MAX_UNSETTLED_BYTES;
     }
 
     int getQueuedPayoutCount() {
@@ -237,6 +260,7 @@ final class BatchSender {
                 breaker.admitRequest(bodies.size()),
                 byteCount,
                 answerCount,
+                consecutiveUnwrittenCount,
                 rejectedPayouts.removePayouts(bodies));
         WriteGrants.Gate gate = grants.openGate(members);
         provider.submit(bodies, nowNanos + timeoutNanos, gate, result -> {
@@ -249,6 +273,7 @@ final class BatchSender {
     }
 
     private void handleResult(Request request, SubmitResult result, boolean mayBeWritten) {
+        consecutiveUnwrittenCount = result instanceof SubmitResult.NotWritten ? consecutiveUnwrittenCount : 0;
         switch (result) {
             case SubmitResult.Answered(List<Receipt> receipts) -> {
                 limiter.recordAnswer();
@@ -256,27 +281,28 @@ final class BatchSender {
                     answerCount++;
                     lastAnswerAtMs = environment.loop().monotonicMillis();
                     breaker.recordAnswer(request.admission());
-                    refusalChecks.recordAnsweredKey(receipts.getLast().getIdempotencyKey());
+                    lastAnsweredKey = receipts.getLast().getIdempotencyKey();
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
                 }
             }
             case SubmitResult.Throttled(long retryAfterMs) -> {
                 limiter.recordThrottledSubmission(retryAfterMs);
-                checkRefusal(request, mayBeWritten, "HTTP status 429", () -> revokeBatches(request, "throttled"));
+                refuseBatches(request, mayBeWritten, "throttled");
             }
             case SubmitResult.Rejected rejected -> {
                 LOG.warn(
                         "The provider rejected a request of {} payouts: {}",
                         request.admission().payoutCount(),
                         rejected.reason());
-                checkRefusal(request, mayBeWritten, rejected.reason(), () -> handleRejection(request, rejected));
+                handleRejection(request, rejected, mayBeWritten);
             }
             case SubmitResult.NotWritten(String reason) -> {
                 LOG.info(
                         "A request of {} batches was not written: {}",
                         request.members().size(),
                         reason);
+                recordUnwrittenRequest(request, reason);
                 revokeBatches(request, "not_written");
             }
             case SubmitResult.Unknown(String reason) -> {
@@ -294,38 +320,38 @@ final class BatchSender {
         breaker.recordFailure(request.admission(), reason);
     }
 
-    /** Runs {@code onUnsent} if the refusal proves that no payout arrived. Until then, the pulls stay unattested. */
-    private void checkRefusal(Request request, boolean mayBeWritten, String reason, Runnable onUnsent) {
-        if (!mayBeWritten) {
-            onUnsent.run();
-            return;
+    /** Requests that were in flight together fail together, and count as one. */
+    private void recordUnwrittenRequest(Request request, String reason) {
+        if (request.unwrittenCount() == consecutiveUnwrittenCount
+                && ++consecutiveUnwrittenCount >= MAX_CONSECUTIVE_UNWRITTEN) {
+            health.recordImpairment("Its requests are not written (%s)".formatted(reason));
         }
-        List<String> keys = request.members().stream()
-                .flatMap(batch -> batch.readKeys().stream())
-                .toList();
-        checkedPayoutCount += keys.size();
-        long delayMs = environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS)
-                << request.history().soleRejectionCount();
-        refusalChecks.startCheck(keys, delayMs, verdict -> {
-            checkedPayoutCount -= keys.size();
-            switch (verdict) {
-                case Verdict.Unsent _ -> onUnsent.run();
-                case Verdict.Unproven(List<Receipt> receipts) -> {
-                    if (!completeBatches(request, receipts)) {
-                        recordFailure(
-                                request, "The provider may have processed a request that it refused with " + reason);
-                    }
-                }
-            }
-        });
     }
 
-    private void handleRejection(Request request, SubmitResult.Rejected rejected) {
-        // While other requests are answered, the cause is in this request and not in the provider.
-        boolean wereOthersAnswered = answerCount > request.answerCount();
-        if (!wereOthersAnswered && request.history().equals(RejectedPayouts.History.NONE)) {
-            breaker.recordFailure(request.admission(), rejected.reason());
+    /** Reports a refusal to the primaries, which verify it. The refusal of an unwritten request needs no verification. */
+    private void refuseBatches(Request request, boolean mayBeWritten, String reason) {
+        if (!mayBeWritten) {
+            revokeBatches(request, reason);
+            return;
         }
+        settleRequest(request);
+        Refusal refusal = Refusal.newBuilder()
+                .setLookupDelayMs(getLookupDelayMs(request))
+                .setControlKey(lastAnsweredKey)
+                .build();
+        for (Batch batch : request.members()) {
+            countPayouts("abandoned_" + reason, batch.getPayoutCount());
+            getTable(batch).refuseWrite(batch.pull().getSequence(), refusal);
+            pullers.get(batch.pull().shard()).reportPull(batch.pull().id());
+        }
+    }
+
+    private long getLookupDelayMs(Request request) {
+        return environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS)
+                << request.history().soleRejectionCount();
+    }
+
+    private void handleRejection(Request request, SubmitResult.Rejected rejected, boolean mayBeWritten) {
         boolean isSole =
                 rejected.mayConcernOnePayout() && request.admission().payoutCount() == 1 && !breaker.isRecovering();
         int soleRejectionCount = isSole ? request.history().soleRejectionCount() + 1 : 0;
@@ -337,13 +363,27 @@ final class BatchSender {
             completeBatches(request, List.of());
             return;
         }
+        // Small pulls would only slow the shard's other payouts until these are back in its outbox.
+        environment
+                .loop()
+                .schedule(
+                        mayBeWritten ? getLookupDelayMs(request) : 0,
+                        () -> isolateRejection(request, rejected, soleRejectionCount));
+        refuseBatches(request, mayBeWritten, "rejected");
+    }
+
+    private void isolateRejection(Request request, SubmitResult.Rejected rejected, int soleRejectionCount) {
+        // While other requests are answered, the cause is in this request and not in the provider.
+        boolean wereOthersAnswered = answerCount > request.answerCount();
+        if (!wereOthersAnswered && request.history().equals(RejectedPayouts.History.NONE)) {
+            breaker.recordFailure(request.admission(), rejected.reason());
+        }
         if (rejected.mayConcernOnePayout()) {
             rejectedPayouts.addRequest(
                     request.members(),
                     new RejectedPayouts.History(soleRejectionCount, wereOthersAnswered),
                     environment.loop().monotonicMillis());
         }
-        revokeBatches(request, "rejected");
     }
 
     private void settleRequest(Request request) {
@@ -401,11 +441,7 @@ final class BatchSender {
 
     private void reportAbandoned(Batch batch, String reason) {
         countPayouts("abandoned_" + reason, batch.getPayoutCount());
-        ShardPuller puller = pullers.get(batch.pull().shard());
-        puller.sendReport(PullStatus.newBuilder()
-                .setPull(batch.pull().id())
-                .setState(puller.attest(batch.pull().getSequence()))
-                .build());
+        pullers.get(batch.pull().shard()).reportPull(batch.pull().id());
     }
 
     private void countPayouts(String outcome, int payoutCount) {

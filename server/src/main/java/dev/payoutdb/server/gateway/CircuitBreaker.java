@@ -1,5 +1,7 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.server.protocol.Backoff;
+
 /**
  * Limits how many payouts a failing provider can leave uncertain. See journal/real-banks.md.
  *

@@ -67,11 +67,15 @@ public final class Gateway {
 
     private final RecorderDirectory recorders;
     private final WriteGrants grants;
+    private final GatewayHealth health;
     private final ReceiptStore store;
     private final ProviderChannels channels;
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private Phase phase = Phase.RUNNING;
     private long drainDeadlineMs;
+
+    /** The highest that any shard has sent. Pulls and receipt pages carry it to the others. */
+    private long falseRefusalVersion;
 
     /** Creates an incarnation with one fixed adapter, for the provider of the topology. */
     public Gateway(Environment environment, BankProvider provider, KeyValueStore rows) {
@@ -85,6 +89,7 @@ public final class Gateway {
     public Gateway(Environment environment, ProviderSource providers, KeyValueStore rows) {
         this.environment = environment;
         this.incarnation = environment.createRandomId();
+        this.health = new GatewayHealth(environment.loop(), environment.processName());
         this.recorders = new RecorderDirectory(environment, incarnation);
         this.grants = new WriteGrants(environment, recorders, pullers);
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
@@ -95,7 +100,7 @@ public final class Gateway {
         this.channels = new ProviderChannels(
                 providers,
                 pullers,
-                (id, provider) -> new ProviderChannel(environment, id, provider, store, pullers, grants));
+                (id, provider) -> new ProviderChannel(environment, id, provider, store, pullers, grants, health));
     }
 
     private static ProviderSource createFixedSource(String providerId, BankProvider provider) {
@@ -117,6 +122,7 @@ public final class Gateway {
                         .sum(),
                 pullers);
         environment.conditions().addSource(channels::reportConditions);
+        environment.conditions().addSource(health::reportConditions);
         environment.network().setReceiver(this::receiveEnvelope);
         for (ProcessSpec node : environment.getTopology().getProcesses(ProcessKind.NODE)) {
             environment.network().keepConnected(node.name());
@@ -147,14 +153,15 @@ public final class Gateway {
 
     private void runTick() {
         long nowMs = environment.loop().monotonicMillis();
+        health.recordTick(nowMs);
         channels.checkTimeouts(nowMs);
         grants.checkTimeouts(nowMs);
         if (phase == Phase.RUNNING) {
-            recorders.sendProbesIfDue(nowMs);
+            recorders.sendProbesIfDue(nowMs, channels::listRateUsages);
             pullers.forEach(puller -> puller.checkTimeouts(nowMs));
             pollers.forEach(poller -> poller.pollIfDue(nowMs));
             channels.reloadProviders();
-            channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs));
+            channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs, falseRefusalVersion));
         } else if (phase == Phase.DRAINING && (isDrained() || nowMs >= drainDeadlineMs)) {
             phase = Phase.FLUSHING;
             writeFinalList();
@@ -193,7 +200,10 @@ public final class Gateway {
             }
             case BATCH_QUERY -> handleBatchQuery(puller, peer, envelope);
             case RECEIPT_READ -> handleReceiptRead(peer, envelope);
-            case RECORDER_PROBE_REPLY -> recorders.handleProbeReply(peer, envelope.getRecorderProbeReply());
+            case RECORDER_PROBE_REPLY -> {
+                recorders.handleProbeReply(peer, envelope.getRecorderProbeReply());
+                envelope.getRecorderProbeReply().getPeerProbesList().forEach(channels::recordPeerProbe);
+            }
             case GRANT_REPLY -> grants.handleGrantReply(peer, envelope);
             case RELAY -> RelayNetwork.forwardMessage(environment.network(), peer, envelope.getRelay());
             case CONFIGURATION_QUERY -> handleConfigurationQuery(peer, envelope);
@@ -243,10 +253,7 @@ public final class Gateway {
                             environment.loop().monotonicMillis()));
         } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
             // A late handover. The report frees its payouts without waiting for the primary's query.
-            puller.sendReport(PullStatus.newBuilder()
-                    .setPull(handover.getPull())
-                    .setState(PullStatus.State.ABANDONED)
-                    .build());
+            puller.reportPull(handover.getPull());
         }
         puller.raiseFloor(handover.getFloorSequence());
     }
@@ -268,6 +275,8 @@ public final class Gateway {
                             .build())
                     .toList();
         }
+        falseRefusalVersion =
+                Math.max(falseRefusalVersion, request.getBatchQuery().getFalseRefusalVersion());
         List<PullStatus> statuses = new ArrayList<>();
         long byteCount = 0;
         for (PullId pull : pulls) {
@@ -294,6 +303,7 @@ public final class Gateway {
         PullStatus.Builder status = PullStatus.newBuilder().setPull(pull);
         if (pull.getGatewayIncarnation() == incarnation) {
             status.setState(pullers.get(shard).attest(pull.getSequence()));
+            pullers.get(shard).getTable().findRefusal(pull.getSequence()).ifPresent(status::setRefusal);
             if (status.getState() == PullStatus.State.WRITTEN) {
                 store.findReceipts(shard, pull).ifPresent(status::addAllReceipts);
             }
@@ -305,11 +315,15 @@ public final class Gateway {
                     .addAllReceipts(receipts.get())
                     .build();
         }
-        return status.setState(store.findFinalList(pull.getGatewayIncarnation())
-                        .filter(list -> shard < list.getShardsCount())
-                        .map(list -> PullTable.attestFromFinalList(list.getShards(shard), pull.getSequence()))
-                        .orElse(PullStatus.State.NOT_ATTESTED))
-                .build();
+        store.findFinalList(pull.getGatewayIncarnation())
+                .filter(list -> shard < list.getShardsCount())
+                .map(list -> list.getShards(shard))
+                .ifPresent(list -> {
+                    status.setState(PullTable.attestFromFinalList(list, pull.getSequence()));
+                    Optional.ofNullable(list.getRefusalsMap().get(pull.getSequence()))
+                            .ifPresent(status::setRefusal);
+                });
+        return status.build();
     }
 
     private void handleReceiptRead(String peer, Envelope request) {
@@ -321,6 +335,7 @@ public final class Gateway {
                         peer,
                         Protos.createReply(request)
                                 .setReceiptPage(page.toBuilder()
+                                        .setFalseRefusalVersion(falseRefusalVersion)
                                         .setKnownEpoch(
                                                 pullers.get(request.getShard()).getEpoch()))
                                 .build());

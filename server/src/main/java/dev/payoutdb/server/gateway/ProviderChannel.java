@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.runtime.Environment;
 import java.util.List;
@@ -20,6 +21,8 @@ final class ProviderChannel {
     private final ReceiptLookupQueue lookups;
     private final ReceiptLogScanner scanner;
     private final ProviderConditions conditions;
+    private final GatewayHealth health;
+    private final SaturationDetector saturation;
     private long submissionsSinceLookup;
     private long submissionsSinceScanPage;
 
@@ -29,13 +32,16 @@ final class ProviderChannel {
             BankProvider provider,
             ReceiptStore store,
             List<ShardPuller> pullers,
-            WriteGrants grants) {
+            WriteGrants grants,
+            GatewayHealth health) {
+        this.health = health;
         this.providerId = providerId;
         this.provider = provider;
         long nowMs = environment.loop().monotonicMillis();
         this.limiter = new RequestLimiter(provider, nowMs);
         this.scheduler = new PullScheduler(pullers, providerId, provider, limiter, nowMs);
-        this.sender = new BatchSender(environment, provider, limiter, store, pullers, grants);
+        this.sender = new BatchSender(environment, provider, limiter, store, pullers, grants, health);
+        this.saturation = new SaturationDetector(nowMs);
         this.conditions = new ProviderConditions(environment.processName(), provider, limiter, sender, nowMs);
         this.lookups = new ReceiptLookupQueue(provider, limiter);
         this.scanner = new ReceiptLogScanner(environment, provider, limiter);
@@ -81,11 +87,29 @@ final class ProviderChannel {
         scanner.checkTimeouts(nowMs);
     }
 
-    void pullAndSend(long nowMs) {
+    void pullAndSend(long nowMs, long falseRefusalVersion) {
         sender.removeUnsendableBatches();
         // Pulls go first, because the provider may be briefly unready after it has accepted requests.
-        scheduler.sendPulls(nowMs, sender);
+        scheduler.sendPulls(
+                nowMs,
+                sender,
+                () -> Pull.newBuilder()
+                        .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
+                        .setSaturated(saturation.isSaturated())
+                        .setControlKey(sender.getLastAnsweredKey())
+                        .setFalseRefusalVersion(falseRefusalVersion)
+                        .build());
         sendRequests(nowMs);
+        if (sender.hasBatches()
+                || lookups.hasDueLookups(nowMs)
+                || scanner.findNextFetch(nowMs).isPresent()) {
+            limiter.recordWaitingRequest();
+        }
+        saturation.recordSample(
+                nowMs,
+                (health.isLoopBusy() || sender.getQueuedPayoutCount() > 0)
+                        && !limiter.isLimiting()
+                        && sender.isProviderResponsive(nowMs));
     }
 
     /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. */
@@ -94,7 +118,9 @@ final class ProviderChannel {
             boolean urgent = sender.isUrgent(nowMs);
             Optional<ReceiptLogCursor> scanCursor = scanner.findNextFetch(nowMs);
             boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
-            if (!scanOverdue && lookups.hasLookups() && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
+            if (!scanOverdue
+                    && lookups.hasDueLookups(nowMs)
+                    && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
                 submissionsSinceLookup = 0;
                 lookups.sendRequest();
             } else if (scanOverdue || (scanCursor.isPresent() && !urgent)) {

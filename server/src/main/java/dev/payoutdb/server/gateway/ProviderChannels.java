@@ -2,6 +2,8 @@ package dev.payoutdb.server.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.RateUsage;
+import dev.payoutdb.core.proto.RecorderProbe;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import java.util.ArrayList;
@@ -115,6 +117,27 @@ final class ProviderChannels {
 
     Collection<ProviderChannel> getOpenChannels() {
         return channels.values();
+    }
+
+    List<RateUsage> listRateUsages() {
+        return channels.values().stream()
+                .flatMap(
+                        channel -> channel
+                                .getLimiter()
+                                .findUsage()
+                                .map(usage -> usage.setProvider(channel.getProviderId())
+                                        .build())
+                                .stream())
+                .toList();
+    }
+
+    void recordPeerProbe(RecorderProbe probe) {
+        for (RateUsage usage : probe.getRateUsagesList()) {
+            ProviderChannel channel = channels.get(usage.getProvider());
+            if (channel != null) {
+                channel.getLimiter().recordPeerUsage(probe, usage);
+            }
+        }
     }
 
     List<String> listReadyProviders() {

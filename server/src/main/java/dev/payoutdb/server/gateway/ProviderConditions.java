@@ -33,15 +33,6 @@ final class ProviderConditions {
 
     /** Adds the conditions. Those that stop payments get {@code stopSeverity}. */
     void reportConditions(Conditions.Sink sink, Severity stopSeverity) {
-        if (sender.getRefusalChecks().isContradicted()) {
-            sink.add(
-                    "bank_processed_refused_request",
-                    Severity.CRITICAL,
-                    SUBJECT,
-                    "It processed a request that it had refused, so %s no longer sends refused payouts again, and they become uncertain."
-                            .formatted(gatewayName),
-                    "Have the bank correct that, or correct provider.not_processed_statuses. Then restart the gateway.");
-        }
         if (sender.getBreaker().isFailing()) {
             sink.add(
                     "bank_circuit_open",

@@ -1,6 +1,8 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.core.proto.Pull;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Shares the provider's capacity between the shards. It pulls no faster than the gateway can send, because a payout
@@ -45,7 +47,7 @@ final class PullScheduler {
      * Sends the pulls that are due and affordable, in round-robin order. The provider's limit is only an upper bound on
      * the capacity: a gateway that is short of CPU would otherwise pull batches that all expire in its queue.
      */
-    void sendPulls(long nowMs, BatchSender sender) {
+    void sendPulls(long nowMs, BatchSender sender, Supplier<Pull> createTemplate) {
         int requestSize = provider.getLimits().maxPayoutsPerRequest();
         double requestRate = Math.min(
                 limiter.getRequestsPerSecond(),
@@ -70,7 +72,8 @@ final class PullScheduler {
             if (maxPullSize > 0 && puller.getProviderId().equals(providerId) && puller.isPullDue(nowMs)) {
                 int prepaidCount = puller.isBusy() ? maxPullSize : 0;
                 credit.take(prepaidCount);
-                puller.sendPull(Math.clamp(quietPullSize, prepaidCount, maxPullSize), prepaidCount, nowMs);
+                int pullSize = puller.isProbing() ? 0 : Math.clamp(quietPullSize, prepaidCount, maxPullSize);
+                puller.sendPull(createTemplate.get(), pullSize, prepaidCount, nowMs);
             }
         }
     }

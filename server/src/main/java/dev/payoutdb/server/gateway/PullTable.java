@@ -6,9 +6,11 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import dev.payoutdb.core.proto.FinalPullList;
 import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.core.proto.Refusal;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -16,7 +18,7 @@ import java.util.TreeMap;
  *
  * <pre>
  * OPEN -> QUEUED -> SELECTED -> WRITING -> WRITTEN
- *   |       |          |           | (429, or provably unwritten)
+ *   |       |          |           | (provably unwritten)
  *   +-------+----------+-----------+-> abandoned
  * </pre>
  *
@@ -43,6 +45,9 @@ final class PullTable {
     private final NavigableMap<Long, State> unwritten = new TreeMap<>();
     /** WRITING and WRITTEN. */
     private final NavigableMap<Long, State> written = new TreeMap<>();
+
+    /** The WRITTEN pulls whose request the provider refused. */
+    private final NavigableMap<Long, Refusal> refusals = new TreeMap<>();
 
     private long nextSequence = 1;
     private long floorSequence = 1;
@@ -86,6 +91,17 @@ final class PullTable {
         written.replace(sequence, State.WRITING, State.WRITTEN);
     }
 
+    /** Records that the request ended with a refusal, which the primary verifies. */
+    void refuseWrite(long sequence, Refusal refusal) {
+        if (written.replace(sequence, State.WRITING, State.WRITTEN)) {
+            refusals.put(sequence, refusal);
+        }
+    }
+
+    Optional<Refusal> findRefusal(long sequence) {
+        return Optional.ofNullable(refusals.get(sequence));
+    }
+
     /** Abandons a pull in WRITING. The caller has proof that the provider read none of the request. */
     void revokeWrite(long sequence) {
         written.remove(sequence, State.WRITING);
@@ -111,6 +127,9 @@ final class PullTable {
         if (state == null) {
             return PullStatus.State.ABANDONED;
         }
+        if (refusals.containsKey(sequence)) {
+            return PullStatus.State.REFUSED;
+        }
         return state == State.WRITING ? PullStatus.State.WRITING : PullStatus.State.WRITTEN;
     }
 
@@ -134,6 +153,7 @@ final class PullTable {
         floorSequence = Math.max(floorSequence, Math.min(sequence, nextSequence));
         unwritten.headMap(floorSequence).clear();
         written.headMap(floorSequence).clear();
+        refusals.headMap(floorSequence).clear();
     }
 
     /** Counts the pulls that are in no request yet. */
@@ -151,6 +171,7 @@ final class PullTable {
         return FinalPullList.Shard.newBuilder()
                 .setFloorSequence(floorSequence)
                 .addAllWrittenSequences(written.keySet())
+                .putAllRefusals(refusals)
                 .build();
     }
 
@@ -158,6 +179,9 @@ final class PullTable {
     static PullStatus.State attestFromFinalList(FinalPullList.Shard list, long sequence) {
         if (sequence < list.getFloorSequence()) {
             return PullStatus.State.NOT_ATTESTED;
+        }
+        if (list.containsRefusals(sequence)) {
+            return PullStatus.State.REFUSED;
         }
         return Collections.binarySearch(list.getWrittenSequencesList(), sequence) >= 0
                 ? PullStatus.State.WRITTEN

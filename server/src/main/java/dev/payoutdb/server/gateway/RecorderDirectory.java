@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway;
 
 import com.google.common.collect.EvictingQueue;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.RateUsage;
 import dev.payoutdb.core.proto.RecorderId;
 import dev.payoutdb.core.proto.RecorderProbe;
 import dev.payoutdb.core.proto.RecorderProbeReply;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -110,7 +112,8 @@ final class RecorderDirectory {
                 .filter(candidate -> candidate.isAnswering() && candidate.id.equals(recorder));
     }
 
-    void sendProbesIfDue(long nowMs) {
+    /** The recorders pass the result of {@code listRateUsages} on to the other gateways. */
+    void sendProbesIfDue(long nowMs, Supplier<List<RateUsage>> listRateUsages) {
         if (nowMs < nextProbeAtMs) {
             return;
         }
@@ -119,6 +122,7 @@ final class RecorderDirectory {
         Envelope probe = Envelope.newBuilder()
                 .setRecorderProbe(RecorderProbe.newBuilder()
                         .setGatewayIncarnation(gatewayIncarnation)
+                        .addAllRateUsages(listRateUsages.get())
                         .setSentAtNanos(environment.loop().nanoTime()))
                 .build();
         String ownSite = environment

@@ -1,12 +1,16 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.core.proto.RateUsage;
+import dev.payoutdb.core.proto.RecorderProbe;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import dev.payoutdb.server.protocol.Backoff;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Grants permits for provider requests. It keeps to the provider's stated rate, and goes below it after a 429, because
- * the provider's limit may be unstated or shared with other gateways.
+ * Grants permits for provider requests. It keeps to this gateway's share of the provider's stated rate, and goes below it
+ * after a 429, because the provider's limit may be unstated.
  */
 final class RequestLimiter {
     private static final Logger LOG = LoggerFactory.getLogger(RequestLimiter.class);
@@ -31,11 +35,18 @@ final class RequestLimiter {
 
     private static final long RATE_WINDOW_MS = 1_000;
 
+    /** The usage that other gateways see covers this time. */
+    private static final long USAGE_WINDOW_MS = 250;
+
     private final BankProvider provider;
     private final TokenBucket permits;
     private final RateMeter requests = new RateMeter(RATE_WINDOW_MS);
+    private final RateMeter recentRequests = new RateMeter(USAGE_WINDOW_MS);
+    private final RateShare share = new RateShare();
     private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
     private double rate = MAX_RATE;
+    private double sharedRate = MAX_RATE;
+    private long limitedUntilMs;
     private long nowMs;
     private long pausedUntilMs;
     private long nextDecreaseAtMs;
@@ -50,6 +61,7 @@ final class RequestLimiter {
         this.nowMs = nowMs;
         this.pausedUntilMs = nowMs;
         this.nextDecreaseAtMs = nowMs;
+        this.limitedUntilMs = nowMs;
     }
 
     /** Advances the time at which the other methods act. */
@@ -62,16 +74,44 @@ final class RequestLimiter {
         int statedRate = provider.getLimits().maxRequestsPerSecond();
         rate += (rate * RELATIVE_INCREASE_PER_SECOND + ABSOLUTE_INCREASE_PER_SECOND) * elapsedSeconds;
         rate = Math.min(rate, statedRate == 0 ? MAX_RATE : statedRate);
-        permits.refill(nowMs, rate, getBurstSize());
+        sharedRate = statedRate == 0 ? MAX_RATE : share.computeShare(statedRate, nowMs);
+        permits.refill(nowMs, getRequestsPerSecond(), getBurstSize());
+    }
+
+    void recordPeerUsage(RecorderProbe probe, RateUsage usage) {
+        share.recordUsage(probe, usage, nowMs);
+    }
+
+    /** Records that a request is ready, and is not sent now. */
+    void recordWaitingRequest() {
+        if (getWaitMs() > 0) {
+            limitedUntilMs = nowMs + USAGE_WINDOW_MS;
+        }
+    }
+
+    /** Returns whether a request has recently waited for a permit. */
+    boolean isLimiting() {
+        return nowMs < limitedUntilMs;
+    }
+
+    /** Returns what the other gateways must know, which is nothing without a stated rate or without requests. */
+    Optional<RateUsage.Builder> findUsage() {
+        double recentRate = recentRequests.getRatePerSecond(nowMs);
+
+        double usedRate = isLimiting() ? getRequestsPerSecond() : Math.min(recentRate, getRequestsPerSecond());
+        return provider.getLimits().maxRequestsPerSecond() == 0 || usedRate == 0
+                ? Optional.empty()
+                : Optional.of(
+                        RateUsage.newBuilder().setRequestsPerSecond(usedRate).setLimited(isLimiting()));
     }
 
     /** Returns the most requests that may be sent at once. */
     double getBurstSize() {
-        return 1 + rate * BURST_SECONDS;
+        return 1 + getRequestsPerSecond() * BURST_SECONDS;
     }
 
     double getRequestsPerSecond() {
-        return rate;
+        return Math.min(rate, sharedRate);
     }
 
     long getWaitMs() {
@@ -85,6 +125,7 @@ final class RequestLimiter {
     void takePermit() {
         permits.take(1);
         requests.add(nowMs, 1);
+        recentRequests.add(nowMs, 1);
     }
 
     /** Returns the time from the first of the present run of throttled requests to the end of its pause, or 0. */

@@ -26,6 +26,14 @@ final class ShardPuller {
 
     private static final long STATUS_QUERY_INTERVAL_MS = 250;
 
+    /** A handover is slow if its pull's round trip took longer than this, without the time at the primary. */
+    private static final long MAX_TRANSIT_MS = 250;
+
+    /** The link to the primary is impaired if 3 of the last 8 handovers were slow. */
+    private static final int MIN_SLOW_HANDOVERS = 3;
+
+    private static final int RECENT_HANDOVER_MASK = 0xff;
+
     private final Environment environment;
     private final int shard;
     private final long incarnation;
@@ -40,6 +48,13 @@ final class ShardPuller {
     private String primary = "";
     private String providerId = "";
     private boolean backlog;
+
+    /** The latest handovers, with a 1 for a slow or missing one and the newest in the lowest bit. */
+    private int slowHandoverBits;
+
+    /** Whether the last pull went unanswered. Pulls then ask for no payouts, because their handovers may be lost too. */
+    private boolean probing;
+
     private long nextPullAtMs;
     private long nextStatusQueryAtMs;
 
@@ -71,6 +86,8 @@ final class ShardPuller {
         abandonAllUnwritten();
         pipelineDepth.reset();
         backlog = false;
+        probing = false;
+        slowHandoverBits = 0;
         nextPullAtMs = environment.loop().monotonicMillis();
     }
 
@@ -105,7 +122,10 @@ final class ShardPuller {
         long nowNanos = environment.loop().nanoTime();
         boolean unanswered = primary.isEmpty();
         while (!openPulls.isEmpty() && openPulls.firstEntry().getValue().isExpired(nowNanos)) {
-            table.abandon(openPulls.pollFirstEntry().getKey());
+            // If only the handover was lost, the primary's query would be lost too.
+            reportPull(openPulls.firstEntry().getValue().id());
+            recordHandover(true);
+            probing = openPulls.isEmpty();
             pipelineDepth.reset();
             backlog = false;
             unanswered = true;
@@ -133,7 +153,16 @@ final class ShardPuller {
         return pipelineDepth.get() > 1;
     }
 
-    void sendPull(int maxPayouts, int prepaidCount, long nowMs) {
+    private void recordHandover(boolean isSlow) {
+        slowHandoverBits = ((slowHandoverBits << 1) | (isSlow ? 1 : 0)) & RECENT_HANDOVER_MASK;
+    }
+
+    boolean isProbing() {
+        return probing;
+    }
+
+    /** {@code template} has the fields that describe the whole gateway. */
+    void sendPull(Pull template, int maxPayouts, int prepaidCount, long nowMs) {
         long nowNanos = environment.loop().nanoTime();
         int deadlineMs = Math.toIntExact(environment.getSetting(Setting.SEND_DEADLINE_MS));
         long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(deadlineMs);
@@ -156,7 +185,11 @@ final class ShardPuller {
                         deadlineNanos,
                         recorders.getSelected()));
         nextPullAtMs = nowMs + (backlog ? BACKLOG_PULL_INTERVAL_MS : PULL_INTERVAL_MS);
-        Pull.Builder pull = Pull.newBuilder()
+        Pull.Builder pull = template.toBuilder()
+                .setImpaired(template.getImpaired()
+                        || recorders.getSelected().isEmpty()
+                        || Integer.bitCount(slowHandoverBits) >= MIN_SLOW_HANDOVERS)
+                .setSaturated(template.getSaturated() && isBusy())
                 .setEpoch(epoch)
                 .setPull(id)
                 .setMaxPayouts(maxPayouts)
@@ -177,10 +210,12 @@ final class ShardPuller {
             return Optional.empty();
         }
         openPulls.remove(pull.getSequence());
+        long roundTripNanos = environment.loop().nanoTime() - pull.sentAtNanos();
+        recordHandover(TimeUnit.NANOSECONDS.toMillis(roundTripNanos) - handover.getHeldMs() > MAX_TRANSIT_MS);
+        probing = false;
         backlog = handover.getBacklog();
         if (backlog) {
-            pipelineDepth.recordFullHandover(
-                    pull.openPullCount(), environment.loop().nanoTime() - pull.sentAtNanos());
+            pipelineDepth.recordFullHandover(pull.openPullCount(), roundTripNanos);
         } else if (handover.getBodiesCount() * 2 <= pull.maxPayouts()) {
             pipelineDepth.recordSparseHandover();
         }
@@ -206,6 +241,13 @@ final class ShardPuller {
     PullStatus.State attest(long sequence) {
         openPulls.remove(sequence);
         return table.attest(sequence);
+    }
+
+    /** Abandons the pull unless its write has begun, and reports its state. */
+    void reportPull(PullId pull) {
+        PullStatus.Builder status = PullStatus.newBuilder().setPull(pull).setState(attest(pull.getSequence()));
+        table.findRefusal(pull.getSequence()).ifPresent(status::setRefusal);
+        sendReport(status.build());
     }
 
     /** Reports to the newest known primary. If the report is lost, the primary asks. */

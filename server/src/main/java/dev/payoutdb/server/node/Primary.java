@@ -103,7 +103,7 @@ final class Primary implements NodeRole, WitnessRetention {
         writePacer = new WritePacer(context, scope, this::handleWrites);
         configuration = new ConfigurationUpdater(context, scope, commitLog, leadership.shardRecord());
         outbox = new Outbox(context, scope, commitLog, configuration::getProviderAtLogEnd);
-        batches = new BatchMonitor(context, scope, commitLog, outbox.getSizeLimit());
+        batches = new BatchMonitor(context, scope, commitLog, outbox);
         bodyRecovery = new BodyRecovery(
                 context,
                 scope,

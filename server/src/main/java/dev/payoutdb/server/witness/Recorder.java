@@ -32,6 +32,7 @@ final class Recorder {
 
     private static final class Table {
         final long incarnation;
+        RecorderProbe lastProbe = RecorderProbe.getDefaultInstance();
         private final Map<Integer, GrantWindow> windowsByShard = new HashMap<>();
 
         Table(long incarnation) {
@@ -66,14 +67,23 @@ final class Recorder {
     }
 
     RecorderProbeReply registerGateway(RecorderProbe probe) {
+        List<RecorderProbe> peerProbes = tables.containsKey(probe.getGatewayIncarnation())
+                ? tables.sequencedValues().reversed().stream()
+                        .map(other -> other.lastProbe)
+                        .takeWhile(other -> other.getGatewayIncarnation() != probe.getGatewayIncarnation())
+                        .filter(other -> other.getRateUsagesCount() > 0)
+                        .toList()
+                : List.of();
         Table table =
                 tables.computeIfAbsent(probe.getGatewayIncarnation(), _ -> new Table(incarnationSource.getAsLong()));
+        table.lastProbe = probe;
         tables.putLast(probe.getGatewayIncarnation(), table);
         if (tables.size() > MAX_TABLES) {
             tables.pollFirstEntry();
         }
         return RecorderProbeReply.newBuilder()
                 .setProbe(probe)
+                .addAllPeerProbes(peerProbes)
                 .setRecorderIncarnation(table.incarnation)
                 .build();
     }

@@ -90,35 +90,6 @@ class FailingBankTest {
     }
 
     @Test
-    void stopsResendingOnceARefusedRequestHasReceipts() {
-        refuseAfterProcessing();
-        loop.advance(3_000);
-        // From here on, a lookup would take each refusal for true.
-        bank.visibleReceiptCount = 0;
-        loop.advance(30_000);
-        assertThat(bank.getArrivedKeys()).isNotEmpty().doesNotHaveDuplicates();
-        assertThat(getConditionCodes()).contains("bank_processed_refused_request");
-    }
-
-    @Test
-    void doesNotTrustALookupThatOmitsAKnownReceipt() {
-        loop.advance(200);
-        bank.visibleReceiptCount = 0;
-        refuseAfterProcessing();
-        loop.advance(20_000);
-        assertThat(bank.lookupCount).isPositive();
-        assertThat(bank.getArrivedKeys()).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void doesNotResendARefusedRequestWhileLookupsFail() {
-        bank.failsReads = true;
-        refuseAfterProcessing();
-        loop.advance(700_000);
-        assertThat(bank.getArrivedKeys()).isNotEmpty().doesNotHaveDuplicates();
-    }
-
-    @Test
     void losesNothingWhileTheBankRejectsEveryRequest() {
         bank.findFailure = _ -> Optional.of(new SubmitResult.Rejected("INSUFFICIENT_FUNDS", true));
         loop.advance(120_000);
@@ -143,13 +114,6 @@ class FailingBankTest {
             assertThat(primary.pendingKeys).isEmpty();
             assertThat(primary.openBatches).isEmpty();
         });
-    }
-
-    private void refuseAfterProcessing() {
-        bank.findFailure = bodies -> {
-            bodies.forEach(bank::recordArrival);
-            return Optional.of(new SubmitResult.Throttled(0));
-        };
     }
 
     private void repairBankAndAssertArrivals(int expectedCount) {

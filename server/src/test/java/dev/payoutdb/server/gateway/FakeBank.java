@@ -31,8 +31,6 @@ final class FakeBank implements BankProvider {
     Supplier<Behavior> nextBehavior = () -> Behavior.ANSWER;
     /** Gives the result of a request instead of {@link #nextBehavior}. */
     Function<List<ByteString>, Optional<SubmitResult>> findFailure = _ -> Optional.empty();
-    /** Lookups see only this many of the oldest receipts. */
-    int visibleReceiptCount = Integer.MAX_VALUE;
 
     int lookupCount;
     boolean ready = true;
@@ -97,7 +95,6 @@ final class FakeBank implements BankProvider {
         Set<String> keys = new HashSet<>(idempotencyKeys);
         answerRead(
                 receipts.stream()
-                        .limit(visibleReceiptCount)
                         .filter(receipt -> keys.contains(receipt.getIdempotencyKey()))
                         .toList(),
                 "",

@@ -113,7 +113,7 @@ class GatewayTest {
         fixture.handOver(pull, 7, 0, "a");
         loop.pause(100);
         assertNothingArrives();
-        assertThat(fixture.takeReports()).extracting(PullStatus::getState).containsExactly(ABANDONED);
+        assertThat(takeReportedStates(pull)).containsExactly(ABANDONED);
     }
 
     @Test
@@ -128,7 +128,7 @@ class GatewayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"THROTTLE, ABANDONED", "NOT_WRITTEN, ABANDONED", "LOSE_REPLY, WRITTEN"})
+    @CsvSource({"THROTTLE, REFUSED", "NOT_WRITTEN, ABANDONED", "LOSE_REPLY, WRITTEN"})
     void abandonsAWrittenBatchOnlyWithProofAndNeverRetries(Behavior behavior, PullStatus.State expectedState) {
         bank.nextBehavior = () -> behavior;
         fixture.handOver(pull, 7, 0, "a");
@@ -136,7 +136,7 @@ class GatewayTest {
         fixture.handOver(pull, 7, 0, "a");
         loop.advance(5_000);
         assertThat(bank.requestSizes).hasSize(1);
-        assertThat(fixture.takeReports()).extracting(PullStatus::getState).containsOnly(expectedState);
+        assertThat(takeReportedStates(pull)).containsOnly(expectedState);
         assertThat(getState(1, pull)).isEqualTo(expectedState);
     }
 
@@ -236,6 +236,13 @@ class GatewayTest {
         fixture.startIncarnation();
         assertThat(fixture.query(1, pull.getPull()).getReceiptsCount()).isEqualTo(1);
         assertThat(getState(1, next)).isEqualTo(NOT_ATTESTED);
+    }
+
+    private List<PullStatus.State> takeReportedStates(Pull reportedPull) {
+        return fixture.takeReports().stream()
+                .filter(status -> status.getPull().equals(reportedPull.getPull()))
+                .map(PullStatus::getState)
+                .toList();
     }
 
     private PullStatus.State getState(long epoch, Pull queriedPull) {

@@ -80,6 +80,16 @@ final class ModelPrimary {
     }
 
     private void receiveStatus(PullStatus status) {
+        if (status.getState() == PullStatus.State.REFUSED) {
+            // The model's bank never refuses falsely, so the primary's lookup is omitted.
+            fixture.loop.schedule(
+                    status.getRefusal().getLookupDelayMs(),
+                    () -> receiveStatus(status.toBuilder()
+                            .setState(PullStatus.State.ABANDONED)
+                            .build()));
+            return;
+        }
+
         List<String> keys = status.getState() == PullStatus.State.WRITING ? null : openBatches.remove(status.getPull());
         if (keys != null && status.getState() == PullStatus.State.ABANDONED) {
             abandonedCount += keys.size();
@@ -91,7 +101,8 @@ final class ModelPrimary {
         while (!heldPulls.isEmpty()
                 && (!pendingKeys.isEmpty()
                         || fixture.loop.monotonicMillis() - heldPulls.getFirst().receivedAtMs() >= HOLD_MS)) {
-            Pull pull = heldPulls.removeFirst().pull();
+            HeldPull held = heldPulls.removeFirst();
+            Pull pull = held.pull();
             List<String> keys = new ArrayList<>();
             while (!pendingKeys.isEmpty() && keys.size() < pull.getMaxPayouts()) {
                 keys.add(pendingKeys.removeFirst());
@@ -108,6 +119,7 @@ final class ModelPrimary {
                     .setHandover(Handover.newBuilder()
                             .setPull(pull.getPull())
                             .setBatchPosition(++position)
+                            .setHeldMs(fixture.loop.monotonicMillis() - held.receivedAtMs())
                             .setFloorSequence(floorSequence)
                             .setBacklog(!pendingKeys.isEmpty())
                             .addAllBodies(keys.stream()

@@ -202,13 +202,12 @@ final class PayoutAudit {
         cluster.getWorld().trace().countPath("final." + payout.getState().name().toLowerCase(Locale.ROOT));
     }
 
-    /** Only a lost request, a refusal that could not be verified, or a crashed gateway's batch that no recorder can attest, may leave a payout uncertain. */
+    /** Only a lost request, or a crashed gateway's batch that has no committed refusal and that no recorder can attest, may leave a payout uncertain. */
     private boolean isUncertaintyExplained(PayoutModel logged) {
         return !isResendExpected(logged)
                 && (cluster.getBank().wasRequestLost(logged.getEvidence().getIdempotencyKey())
-                        || cluster.getBank()
-                                .wasRefusalUnverifiable(logged.getEvidence().getIdempotencyKey())
                         || (cluster.hasGatewayCrashed(logged.getLastBatch())
+                                && !logged.isLastBatchRefused()
                                 && !cluster.getGrantMonitor().canAttest(logged)));
     }
 

@@ -11,9 +11,7 @@ import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.World;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -23,7 +21,7 @@ final class BankConnection implements BankProvider {
     private static final long MAX_ONE_WAY_MS = 30;
     private static final long MAX_QUEUE_NANOS = 2_000_000;
     private static final int MAX_LOOKUP_KEYS = 1_000;
-    private static final long MAX_LOOKUP_BACKOFF_MS = 10_000;
+
     /** Below the default {@code refusal_lookup_delay_ms}, as docs/guarantees.md requires of a bank that refuses falsely. */
     private static final long MAX_REFUSED_VISIBILITY_DELAY_MS = 900;
 
@@ -31,11 +29,6 @@ final class BankConnection implements BankProvider {
     private final SimulatedBank bank;
     private final String gatewayName;
     private final SimulatedEventLoop loop;
-
-    /** The keys that this incarnation saw refused and has not looked up yet, and when such a lookup last failed. */
-    private final Map<String, Long> lookupFailedAtMs = new HashMap<>();
-
-    private long lastPollAtMs;
 
     BankConnection(World world, SimulatedBank bank, String gatewayName, SimulatedEventLoop loop) {
         this.world = world;
@@ -51,13 +44,7 @@ final class BankConnection implements BankProvider {
 
     @Override
     public boolean isReady() {
-        lastPollAtMs = world.scheduler().getNowMs();
-        boolean isConnected = bank.isConnected(gatewayName);
-        if (!isConnected) {
-            // A gateway attempts no lookup through an adapter that is not ready.
-            lookupFailedAtMs.replaceAll((_, _) -> lastPollAtMs);
-        }
-        return isConnected;
+        return bank.isConnected(gatewayName);
     }
 
     @Override
@@ -90,15 +77,7 @@ final class BankConnection implements BankProvider {
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         verify(idempotencyKeys.size() <= MAX_LOOKUP_KEYS, "request-size", "Looked up %s keys", idempotencyKeys.size());
         List<String> keys = List.copyOf(idempotencyKeys);
-        readReceipts(() -> bank.lookUpReceipts(keys), result -> {
-            if (result instanceof ReadResult.Page) {
-                keys.forEach(lookupFailedAtMs::remove);
-            } else {
-                keys.forEach(
-                        key -> lookupFailedAtMs.replace(key, world.scheduler().getNowMs()));
-            }
-            onResult.accept(result);
-        });
+        readReceipts(() -> bank.lookUpReceipts(keys), onResult);
     }
 
     @Override
@@ -112,11 +91,11 @@ final class BankConnection implements BankProvider {
         SeededRandom random = world.random();
         if (random.drawChance(faults.throttleProbability())) {
             world.trace().countPath("bank.throttled");
-            refuseRequest(payouts, false);
+            bank.refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
         } else if (bank.hasUnacceptablePayout(payouts) || drawIfEnabled(faults.rejectionProbability())) {
             world.trace().countPath("bank.rejected");
-            refuseRequest(payouts, true);
+            bank.refuseRequest(payouts, true);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Rejected("HTTP 422", true));
         } else if (random.drawChance(faults.lostRequestProbability())) {
             world.trace().countPath("bank.lost-request");
@@ -130,19 +109,6 @@ final class BankConnection implements BankProvider {
         } else {
             bank.acceptRequest(payouts, drawOneWayMs(), receipts -> answerRequest(receipts, onResult));
         }
-    }
-
-    private void refuseRequest(List<PayoutRequest> payouts, boolean isRejection) {
-        bank.refuseRequest(payouts, isRejection);
-        payouts.forEach(payout -> lookupFailedAtMs.put(payout.getIdempotencyKey(), Long.MIN_VALUE));
-    }
-
-    boolean hasFailedEveryRefusalLookup(String idempotencyKey) {
-        return lookupFailedAtMs.getOrDefault(idempotencyKey, Long.MIN_VALUE) >= lastPollAtMs - MAX_LOOKUP_BACKOFF_MS;
-    }
-
-    void forgetRefusals(List<PayoutRequest> payouts) {
-        payouts.forEach(payout -> lookupFailedAtMs.remove(payout.getIdempotencyKey()));
     }
 
     private void answerRequest(List<Receipt> receipts, Consumer<SubmitResult> onResult) {

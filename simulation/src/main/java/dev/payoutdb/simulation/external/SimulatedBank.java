@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The provider's receipt log. It knows no epochs and never deduplicates: a second arrival of a key is a violation. */
 public final class SimulatedBank {
-    private record GatewayConnection(String gatewayName, SimulatedEventLoop loop, BankConnection connection) {}
-
     private static final String REWRITTEN_NAME_SUFFIX = " (VERIFIED)";
     private static final int SOLE_REJECTIONS_BEFORE_OPERATOR = 5;
 
@@ -56,7 +54,7 @@ public final class SimulatedBank {
     private final Set<String> disconnectedGateways = new HashSet<>();
     private final List<BiConsumer<String, PayoutRequest>> sendObservers = new ArrayList<>();
     private final Set<String> unacceptableKeys = new HashSet<>();
-    private final List<GatewayConnection> connections = new ArrayList<>();
+
     private final Set<String> refusedKeys = new HashSet<>();
     private final Multiset<String> soleRejections = HashMultiset.create();
     private final Map<String, Arrival> returnsByKey = new HashMap<>();
@@ -65,6 +63,7 @@ public final class SimulatedBank {
     private boolean rewritesNames;
     private int inFlightRequestCount;
     private boolean cursorsExpired;
+    private BankProvider.@Nullable ReadResult lookupOverride;
 
     private record Arrival(Receipt receipt, long visibleAtMs) {}
 
@@ -77,18 +76,12 @@ public final class SimulatedBank {
 
     /** Returns the adapter for one incarnation of {@code gatewayName}. */
     public BankProvider connect(String gatewayName, SimulatedEventLoop loop) {
-        BankConnection connection = new BankConnection(world, this, gatewayName, loop);
-        connections.add(new GatewayConnection(gatewayName, loop, connection));
-        return connection;
+        return new BankConnection(world, this, gatewayName, loop);
     }
 
-    /** Returns whether a gateway incarnation ended after the bank had refused the key and then failed all its lookups. */
-    public boolean wasRefusalUnverifiable(String idempotencyKey) {
-        Map<String, SimulatedEventLoop> newestLoops = new HashMap<>();
-        connections.forEach(entry -> newestLoops.put(entry.gatewayName(), entry.loop()));
-        return connections.stream()
-                .anyMatch(entry -> !entry.loop().equals(newestLoops.get(entry.gatewayName()))
-                        && entry.connection().hasFailedEveryRefusalLookup(idempotencyKey));
+    /** Makes every lookup return {@code result}, or the true receipts again if it is null. */
+    public void overrideLookups(BankProvider.@Nullable ReadResult result) {
+        lookupOverride = result;
     }
 
     /** Shows {@code observer} the gateway and each payout of a request, when its first byte is written. */
@@ -289,7 +282,7 @@ public final class SimulatedBank {
     }
 
     void observeSend(String gatewayName, List<PayoutRequest> payouts) {
-        connections.forEach(entry -> entry.connection().forgetRefusals(payouts));
+
         for (PayoutRequest payout : payouts) {
             sendObservers.forEach(observer -> observer.accept(gatewayName, payout));
             verify(
@@ -324,6 +317,9 @@ public final class SimulatedBank {
     }
 
     BankProvider.ReadResult lookUpReceipts(List<String> idempotencyKeys) {
+        if (lookupOverride != null) {
+            return lookupOverride;
+        }
         List<Receipt> receipts = idempotencyKeys.stream()
                 .distinct()
                 .flatMap(key -> Stream.concat(

@@ -149,6 +149,12 @@ public final class LogModel {
 
     private void applyOutcome(BatchOutcome outcome, long position) {
         outcome.getReceiptsList().forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), position));
+        if (outcome.getDisposition() == BatchOutcome.Disposition.REFUSED) {
+            payouts.values().stream()
+                    .filter(payout ->
+                            payout.lastBatch != null && payout.lastBatch.position() == outcome.getBatchPosition())
+                    .forEach(payout -> payout.refusedBatchPosition = outcome.getBatchPosition());
+        }
         for (String key : outcome.getUnsentKeysList()) {
             PayoutModel payout = requireNonNull(payouts.get(key));
             verify(

@@ -17,6 +17,8 @@ public final class PayoutModel {
     boolean hasReceipt;
 
     /** The batch that the provider's bound has proven unsent, or 0. */
+    long refusedBatchPosition;
+
     long provenUnsentBatchPosition;
 
     PayoutModel(CommittedRecord creation) {
@@ -42,5 +44,10 @@ public final class PayoutModel {
 
     public boolean wasResentAfterBound() {
         return provenUnsentBatchPosition != 0;
+    }
+
+    /** Returns whether the log has the bank's refusal of the payout's last batch. */
+    public boolean isLastBatchRefused() {
+        return lastBatch != null && lastBatch.position() == refusedBatchPosition;
     }
 }

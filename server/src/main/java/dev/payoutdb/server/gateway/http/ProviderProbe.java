@@ -3,9 +3,9 @@ package dev.payoutdb.server.gateway.http;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_OK;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_THROTTLED;
 
-import dev.payoutdb.server.gateway.Backoff;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
+import dev.payoutdb.server.protocol.Backoff;
 import io.vertx.core.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;

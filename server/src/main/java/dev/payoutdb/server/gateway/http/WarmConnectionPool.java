@@ -1,7 +1,7 @@
 package dev.payoutdb.server.gateway.http;
 
 import com.google.common.base.Throwables;
-import dev.payoutdb.server.gateway.Backoff;
+import dev.payoutdb.server.protocol.Backoff;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientAgent;

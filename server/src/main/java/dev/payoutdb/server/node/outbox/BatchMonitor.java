@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits the outcome of every open batch, from its gateway's report. It asks about late batches, and at a promotion
  * about all that older epochs left open, which is what fences the gateways. It never guesses: silence makes a batch
- * overdue, and only an attestation, of the gateway or of a recorder, returns its payouts to the outbox.
+ * overdue, and only an attestation, of the gateway or of a recorder, returns its payouts to the outbox. A refused batch is
+ * left to {@link RefusalVerifier}.
  */
 public final class BatchMonitor {
     private static final long QUERY_INTERVAL_MS = 200;
@@ -46,6 +47,7 @@ public final class BatchMonitor {
     private final CommitLog commitLog;
     private final ShardState state;
     private final BatchSizeLimit sizeLimit;
+    private final RefusalVerifier refusals;
     private final RecorderQueries recorders;
     private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
     private final Set<Long> closingPositions = new HashSet<>();
@@ -67,8 +69,9 @@ public final class BatchMonitor {
     private long inheritedThroughPosition;
     private long lastOverdueQueryAtMs = ShardContext.NEVER_MS;
 
-    public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog, BatchSizeLimit sizeLimit) {
-        this.sizeLimit = sizeLimit;
+    public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog, Outbox outbox) {
+        sizeLimit = outbox.getSizeLimit();
+        refusals = outbox.getRefusals();
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -81,6 +84,7 @@ public final class BatchMonitor {
         this.onFenced = onFenced;
         inheritedThroughPosition = state.getApplied().getPosition();
         unfencedPositions.addAll(state.getOpenBatches().keySet());
+        unfencedPositions.removeIf(refusals::isRefused);
         state.getOpenBatches().forEach((position, batch) -> {
             // The pull was sent before the seal, so its gateway abandons it at most its send deadline after the seal.
             long remainingMs = sealedAtMs + getSendDeadlineMs(batch) - context.getMonotonicMs();
@@ -130,7 +134,10 @@ public final class BatchMonitor {
             long ageMs = nowMs - firstSeenAtMs.computeIfAbsent(position, _ -> nowMs);
             long deadlineMs = getSendDeadlineMs(batch);
             boolean isLate = position <= inheritedThroughPosition || ageMs >= deadlineMs;
-            if (isLate && !closingPositions.contains(position) && (queriesOverdue || !batch.getOverdue())) {
+            if (isLate
+                    && !refusals.isRefused(position)
+                    && !closingPositions.contains(position)
+                    && (queriesOverdue || !batch.getOverdue())) {
                 queries.computeIfAbsent(
                                 batch.getBatch().getGateway(),
                                 _ -> BatchQuery.newBuilder().setEpoch(commitLog.getEpoch()))
@@ -144,6 +151,7 @@ public final class BatchMonitor {
         queries.forEach((gateway, query) ->
                 context.send(gateway, context.createMessage().setBatchQuery(query)));
         recorders.sendQueries(lateBatches);
+        refusals.checkRefusedBatches();
     }
 
     private void markOverdue(long position) {
@@ -188,12 +196,17 @@ public final class BatchMonitor {
 
     private void receiveStatus(long position, OutboxBatch batch, PullStatus status) {
         boolean wasUnfenced = unfencedPositions.remove(position);
+        if (refusals.isRefused(position)) {
+            return;
+        }
         boolean awaitsRecorder =
                 status.getState() == PullStatus.State.NOT_ATTESTED && recorders.mayAttest(position, batch);
         if (status.getState() == PullStatus.State.WRITING || awaitsRecorder) {
             if (wasUnfenced) {
                 markOverdue(position);
             }
+        } else if (status.getState() == PullStatus.State.REFUSED) {
+            refusals.appendRefusal(position, status.getRefusal());
         } else if (closingPositions.add(position)) {
             BatchOutcome.Builder outcome = BatchOutcome.newBuilder()
                     .setBatchPosition(position)

@@ -73,6 +73,8 @@ public final class GatewayFence {
     }
 
     private static boolean isFinal(PullStatus status) {
-        return status.getState() == PullStatus.State.WRITTEN || status.getState() == PullStatus.State.ABANDONED;
+        return status.getState() == PullStatus.State.WRITTEN
+                || status.getState() == PullStatus.State.REFUSED
+                || status.getState() == PullStatus.State.ABANDONED;
     }
 }

@@ -14,50 +14,21 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
+import dev.payoutdb.server.node.outbox.Puller.HeldPull;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the gateways' pulls. It commits a batch that names the pull, and only then hands the bodies over. That
  * commit is the permission to send, so a sealed primary can give none.
  */
 public final class Outbox implements StateListener {
-    /** A gateway keeps its precedence for this long after its last pull. */
-    private static final long PRECEDENCE_MS = 700;
-
     private static final long EXPIRY_INTERVAL_MS = 50;
     private static final int MAX_HELD_PULLS = 64;
-
-    private record HeldPull(Envelope request, long receivedAtMs) {}
-
-    /** The pulls of one gateway incarnation. */
-    private static final class Puller {
-        final String gateway;
-        final long incarnation;
-        final Deque<HeldPull> held = new ArrayDeque<>();
-        final TreeSet<Long> unappliedSequences = new TreeSet<>();
-        long highestSequence;
-        long lastPullAtMs;
-        /** That of the newest pull, and of every held one. */
-        String provider = "";
-
-        List<Integer> notProcessedStatuses = List.of();
-
-        Puller(String gateway, long incarnation) {
-            this.gateway = gateway;
-            this.incarnation = incarnation;
-        }
-    }
 
     private final ShardContext context;
     private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
@@ -67,9 +38,8 @@ public final class Outbox implements StateListener {
     private final SendQueue queue;
     private final Supplier<String> providerInForce;
 
-    /** By incarnation. Old ones stay, so that a delayed duplicate of a pull is never used again. */
-    private final Map<Long, Puller> pullers = new LinkedHashMap<>();
-
+    private final Pullers pullers;
+    private final RefusalVerifier refusals;
     private boolean draining;
     private boolean started;
     private boolean serveScheduled;
@@ -80,10 +50,16 @@ public final class Outbox implements StateListener {
         this.scope = scope;
         this.commitLog = commitLog;
         state = context.getState();
+        pullers = new Pullers(context);
+        refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit);
         queue = new SendQueue(state, new RetainedRows(context.environment().loop(), scope, state));
     }
 
-    public BatchSizeLimit getSizeLimit() {
+    RefusalVerifier getRefusals() {
+        return refusals;
+    }
+
+    BatchSizeLimit getSizeLimit() {
         return sizeLimit;
     }
 
@@ -96,6 +72,7 @@ public final class Outbox implements StateListener {
         started = true;
         context.listen(scope, queue);
         context.listen(scope, this);
+        scope.onClose(context.environment().conditions().addSource(refusals::reportConditions)::cancel);
     }
 
     /** Stops or resumes new batches, around a switchover. */
@@ -104,31 +81,19 @@ public final class Outbox implements StateListener {
     }
 
     public boolean isPulling(String gateway) {
-        long pullIntervalMs = context.getSetting(Setting.PULL_HOLD_MS) + context.getSetting(Setting.SEND_DEADLINE_MS);
-        return pullers.values().stream()
-                .anyMatch(puller -> puller.gateway.equals(gateway)
-                        && context.getMonotonicMs() - puller.lastPullAtMs <= pullIntervalMs);
+        return pullers.listPullingGateways().contains(gateway);
     }
 
     /** Holds a pull that is addressed to this epoch. */
     public void receivePull(String gateway, Envelope request) {
-        PullId pull = request.getPull().getPull();
-        Puller puller =
-                pullers.computeIfAbsent(pull.getGatewayIncarnation(), incarnation -> new Puller(gateway, incarnation));
-        if (pull.getSequence() <= puller.highestSequence || !puller.gateway.equals(gateway)) {
+        Puller puller = pullers.recordPull(gateway, request.getPull());
+        if (puller == null) {
             return;
         }
-        if (!puller.provider.equals(request.getPull().getProvider())) {
-            // The gateway has abandoned its earlier pulls.
-            puller.held.clear();
-            puller.provider = request.getPull().getProvider();
-        }
-        puller.notProcessedStatuses = request.getPull().getNotProcessedStatusesList();
-        puller.highestSequence = pull.getSequence();
-        puller.lastPullAtMs = context.getMonotonicMs();
-        puller.held.add(new HeldPull(request, puller.lastPullAtMs));
-        if (puller.held.size() > MAX_HELD_PULLS) {
-            handOver(puller, puller.held.removeFirst().request(), 0, List.of());
+        refusals.exchangeFalseRefusalVersion(gateway, request.getPull().getFalseRefusalVersion());
+        puller.held.add(new HeldPull(request, context.getMonotonicMs()));
+        if (puller.held.size() > MAX_HELD_PULLS || Pullers.isProbe(request.getPull())) {
+            handOver(puller, puller.held.removeFirst(), 0, List.of());
         }
         servePulls();
     }
@@ -152,25 +117,23 @@ public final class Outbox implements StateListener {
     }
 
     private void appendBatches() {
-        if (queue.isEmpty() || draining) {
+        if (queue.isEmpty() || draining || refusals.isFull()) {
             return;
         }
         // A new provider may have receipts of an earlier system.
         if (!state.hasReadReceiptLog(providerInForce.get())) {
             return;
         }
-        Puller puller = findPreferredPuller();
-        while (puller != null
-                && !puller.held.isEmpty()
-                && !queue.isEmpty()
-                && sizeLimit.takePermit(context.getMonotonicMs())) {
+        Puller puller = pullers.findNextSender(providerInForce.get());
+        while (puller != null && !queue.isEmpty() && sizeLimit.takePermit(context.getMonotonicMs())) {
             Pull pull = puller.held.getFirst().request().getPull();
             List<String> keys = queue.reserve(Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
             if (keys.isEmpty()) {
                 continueScanLater();
                 return;
             }
-            commitBatch(puller, puller.held.removeFirst().request(), keys);
+            commitBatch(puller, puller.held.removeFirst(), keys);
+            puller = pullers.findNextSender(providerInForce.get());
         }
     }
 
@@ -185,46 +148,14 @@ public final class Outbox implements StateListener {
         }
     }
 
-    /** Prefers a site without nodes, and then the other region, so that a lost region takes no sends with it. */
-    private @Nullable Puller findPreferredPuller() {
-        Puller preferred = null;
-        int preferredRank = Integer.MAX_VALUE;
-        for (Puller puller : pullers.values()) {
-            if (puller.provider.equals(providerInForce.get())
-                    && context.getTopology()
-                            .getProvider()
-                            .notProcessedStatuses()
-                            .containsAll(puller.notProcessedStatuses)
-                    && context.getMonotonicMs() - puller.lastPullAtMs <= PRECEDENCE_MS) {
-                int rank = getRank(puller.gateway);
-                boolean supersedes = preferred != null && rank == preferredRank && preferred.held.isEmpty();
-                if (rank < preferredRank || supersedes) {
-                    preferred = puller;
-                    preferredRank = rank;
-                }
-            }
-        }
-        return preferred;
-    }
-
-    private int getRank(String gateway) {
-        if (context.isInOwnSite(gateway)) {
-            return 2;
-        }
-        String site = context.getSite(gateway);
-        return context.getTopology().getNodes(context.shard()).stream()
-                        .anyMatch(node -> node.site().equals(site))
-                ? 1
-                : 0;
-    }
-
-    private void commitBatch(Puller puller, Envelope request, List<String> keys) {
+    private void commitBatch(Puller puller, HeldPull held, List<String> keys) {
+        Envelope request = held.request();
         PullId pull = request.getPull().getPull();
         puller.unappliedSequences.add(pull.getSequence());
         long position = commitLog.append(LogRecord.newBuilder()
                 .setBatch(OutboxBatch.newBuilder()
                         .setGateway(puller.gateway)
-                        .setProvider(puller.provider)
+                        .setProvider(request.getPull().getProvider())
                         .setPull(pull)
                         .addAllRecorders(request.getPull().getRecordersList())
                         .setSendDeadlineMs(request.getPull().getSendDeadlineMs())
@@ -234,14 +165,16 @@ public final class Outbox implements StateListener {
             StoredBatch batch = state.getOpenBatches().get(position);
             List<String> members = batch == null ? List.of() : batch.getBatch().getIdempotencyKeysList();
             queue.release(keys, members.size());
-            handOver(puller, request, position, members);
+            handOver(puller, held, position, members);
         });
     }
 
-    private void handOver(Puller puller, Envelope request, long batchPosition, List<String> members) {
+    private void handOver(Puller puller, HeldPull held, long batchPosition, List<String> members) {
+        Envelope request = held.request();
         Handover.Builder handover = Handover.newBuilder()
                 .setPull(request.getPull().getPull())
                 .setBatchPosition(batchPosition)
+                .setHeldMs(context.getMonotonicMs() - held.receivedAtMs())
                 .setFloorSequence(computeFloor(puller))
                 .setBacklog(!members.isEmpty()
                         && members.size() >= Math.min(request.getPull().getMaxPayouts(), sizeLimit.getMaxPayouts()));
@@ -263,7 +196,7 @@ public final class Outbox implements StateListener {
             return 0;
         }
         long floor = puller.held.isEmpty()
-                ? puller.highestSequence + 1
+                ? puller.getHighestSequence() + 1
                 : puller.held.getFirst().request().getPull().getPull().getSequence();
         if (!puller.unappliedSequences.isEmpty()) {
             floor = Math.min(floor, puller.unappliedSequences.first());
@@ -279,9 +212,9 @@ public final class Outbox implements StateListener {
 
     private void expirePulls() {
         long oldestMs = context.getMonotonicMs() - context.getSetting(Setting.PULL_HOLD_MS);
-        for (Puller puller : pullers.values()) {
+        for (Puller puller : pullers.getAll()) {
             while (!puller.held.isEmpty() && puller.held.getFirst().receivedAtMs() <= oldestMs) {
-                handOver(puller, puller.held.removeFirst().request(), 0, List.of());
+                handOver(puller, puller.held.removeFirst(), 0, List.of());
             }
         }
         servePulls();

@@ -1,4 +1,4 @@
-package dev.payoutdb.server.gateway;
+package dev.payoutdb.server.protocol;
 
 /** A delay that doubles with each failure. */
 public final class Backoff {

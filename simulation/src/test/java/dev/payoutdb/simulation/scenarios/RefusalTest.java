@@ -1,0 +1,148 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A refusal, and the stop on resends after a false one, outlive the gateway and the primary that saw them. */
+class RefusalTest extends Scenario {
+    private static final ReadResult EMPTY_LOOKUP = new ReadResult.Page(List.of(), "");
+
+    /** The bank's log is not read again, so that only a lookup can reveal a false refusal. */
+    private static ClusterConfig createConfig() {
+        return new ClusterConfig().setShardCount(2).set(Setting.RECEIPT_LOG_INTERVAL_MS, 120_000);
+    }
+
+    @SeededTest
+    void paysARefusedPayoutAfterTheLossOfItsPrimaryAndItsGateway(long seed) {
+        start(seed);
+        bank.setConnected("gateway-central", false);
+        bank.setConnected("gateway-west", false);
+        cluster.runFor(2_000);
+        String key = writeThrottledPayout(0);
+        runUntil("the refusal is committed", () -> getModel().findPayout(key).isLastBatchRefused());
+
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        bank.clearFaults();
+
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void paysARefusedPayoutWhoseGatewayLosesTheBank(long seed) {
+        start(seed);
+        String key = writeThrottledPayout(0);
+
+        bank.setConnected("gateway-central", false);
+        cluster.runFor(4_000);
+
+        assertThat(bank.findReceipt(key)).isNotNull();
+    }
+
+    @SeededTest
+    void reportsARefusalFromTheFinalListOfAStoppedGateway(long seed) {
+        start(seed);
+        Machine gateway = getMachine("gateway-central");
+        PacketFilter reports = network.dropPackets(matchFrom(gateway, MessageCase.BATCH_REPORT));
+        String key = writeThrottledPayout(0);
+
+        gateway.stopInOrder(() -> {});
+        runUntil("the gateway stops", gateway::isShutDown);
+        gateway.start();
+        reports.remove();
+
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void resendsNothingOnAnyShardAfterAFalseRefusalAndARestartOfAllGateways(long seed) {
+        start(seed, createConfig());
+        awaitState(writeFalselyRefusedPayout(0), PayoutState.PAID);
+        cluster.runFor(1_000);
+        cluster.getNodes(0).forEach(Machine::crash);
+        cluster.getMachines(ProcessKind.GATEWAY).forEach(Machine::destroy);
+        cluster.getMachines(ProcessKind.GATEWAY).forEach(Machine::start);
+        cluster.getPrimary(1).crash();
+
+        // From here on, a lookup would take each refusal for true.
+        bank.overrideLookups(EMPTY_LOOKUP);
+        String key = writeFalselyRefusedPayout(1);
+
+        assertNotBatchedAgain(key, 20_000);
+    }
+
+    @SeededTest
+    void resendsAgainOnceTheTrustVersionIsRaised(long seed) {
+        start(seed, createConfig());
+        awaitState(writeFalselyRefusedPayout(0), PayoutState.PAID);
+        assertNotBatchedAgain(writeThrottledPayout(0), 5_000);
+
+        cluster.reloadTopology(createConfig().set(Setting.REFUSAL_TRUST_VERSION, 2));
+        cluster.runFor(3_000);
+
+        awaitState(writeThrottledPayout(0), PayoutState.PAID);
+    }
+
+    @SeededTest
+    void doesNotTrustALookupThatOmitsAKnownReceipt(long seed) {
+        start(seed, createConfig());
+        awaitState(writePayout(), PayoutState.PAID);
+        bank.overrideLookups(EMPTY_LOOKUP);
+
+        assertNotBatchedAgain(writeFalselyRefusedPayout(1), 20_000);
+    }
+
+    @SeededTest
+    void waitsForTheReceiptsOfARefusedRequestToBecomeVisible(long seed) {
+        start(seed, createConfig());
+        bank.overrideLookups(EMPTY_LOOKUP);
+
+        assertNotBatchedAgain(writeFalselyRefusedPayout(0), 900);
+    }
+
+    @Test
+    void doesNotResendARefusedRequestWhileLookupsFail() {
+        start(1, createConfig().setShardCount(1));
+        network.dropPackets(packet -> packet.envelope().getReceiptRead().hasScan());
+        bank.overrideLookups(new ReadResult.Failed("HTTP status 500"));
+
+        assertNotBatchedAgain(writeFalselyRefusedPayout(0), 700_000);
+        assertThat(countPath("outcome.closed")).isPositive();
+    }
+
+    private String writeThrottledPayout(int shard) {
+        return writeRefusedPayout(shard, BankFaults.createRefusals(1, 0, 0), "bank.throttled");
+    }
+
+    private String writeFalselyRefusedPayout(int shard) {
+        return writeRefusedPayout(shard, BankFaults.createRefusals(0, 0, 1), "bank.refusal-after-acceptance");
+    }
+
+    private String writeRefusedPayout(int shard, BankFaults faults, String pathName) {
+        long refusalCount = countPath(pathName);
+        bank.setFaults(faults);
+        String key = write(createSession(), clients.createRequest(shard, shard));
+        runUntil("the bank refuses a request", () -> countPath(pathName) > refusalCount);
+        bank.setFaults(BankFaults.NONE);
+        return key;
+    }
+
+    private void assertNotBatchedAgain(String key, long durationMs) {
+        long batchPosition = cluster.getMonitor().findPayout(key).getLastBatch().position();
+        cluster.runFor(durationMs);
+        bank.overrideLookups(null);
+        assertThat(cluster.getMonitor().findPayout(key).getLastBatch().position())
+                .isEqualTo(batchPosition);
+    }
+}
