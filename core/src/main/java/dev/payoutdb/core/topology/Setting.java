@@ -12,6 +12,8 @@ public enum Setting {
     SLOW_COMMIT_MS(200, 1, 3_600_000),
     /** How long a primary must be slow before a follower takes its role. 1.5 failure timeouts apply if they are longer. */
     SLOW_PRIMARY_TIMEOUT_MS(4_200, 1, Integer.MAX_VALUE),
+    /** How long a primary stays outside its shard's preferred site before it switches over. It doubles with each failed return. */
+    RETURN_DELAY_MS(15_000, 0, 365L * 86_400_000),
     /** The least time between two group commits of a primary. */
     GROUP_COMMIT_INTERVAL_MS(3, 0, 100),
     /**

@@ -90,6 +90,15 @@ public record ShardContext(
         return getSite(process).equals(getSite(getName()));
     }
 
+    /** Returns the site to which the primary role returns, which is that of the shard's first node. */
+    public String getPreferredSite() {
+        return getTopology().getNodes(shard).getFirst().site();
+    }
+
+    public boolean isInPreferredSite(String process) {
+        return getSite(process).equals(getPreferredSite());
+    }
+
     /** Returns the shard's other nodes. */
     public List<String> getPeerNodes() {
         return getTopology().getNodes(shard).stream()
