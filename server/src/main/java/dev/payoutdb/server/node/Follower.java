@@ -129,6 +129,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
                 .setEligible(degradation.isEligible())
+                .setConnectivity(context.observers().computeConnectivity())
                 .setLacksState(context.stateMachine().isRepairing())
                 .setNodeSitesHash(AgreedFields.hashNodeSites(
                         AgreedFields.getNodeSites(context.environment().getTopology(), context.shard())))

@@ -9,7 +9,7 @@ import java.util.Deque;
 /** One shard's recent heartbeats, as a witness saw them. */
 final class HeartbeatWindow {
     private static final int EXPECTED_COUNT = 10;
-    private static final int REQUIRED_COUNT = 6;
+    private static final int REQUIRED_COUNT = 4;
     private static final long MIN_INTERVAL_MS = Setting.HEARTBEAT_INTERVAL_MS.getDefaultValue();
     private static final long ACTIVE_TIMEOUT_MS = 10_000;
     private static final long RATE_INTERVAL_MS = 1_000;
@@ -65,7 +65,7 @@ final class HeartbeatWindow {
         return !samples.isEmpty() && nowMs - samples.getLast().receivedAtMs() <= ACTIVE_TIMEOUT_MS;
     }
 
-    /** Returns the time within which 6 of the last 10 expected heartbeats completed, or the longest if fewer did. */
+    /** Returns the time within which 4 of the last 10 expected heartbeats completed, or the longest if fewer did. */
     long computeDurationMs(long nowMs, long intervalMs) {
         long windowMs = EXPECTED_COUNT * Math.max(intervalMs, MIN_INTERVAL_MS);
         long[] durations = samples.stream()

@@ -43,7 +43,7 @@ final class CommitProbe {
                     round::recordTimeout);
         }
         // Without a change, a sync does not touch the disk.
-        context.getLog().markCommitted(context.getLog().getCommittedPosition());
+        context.getLog().setMetadata(context.getLog().getMetadata());
         context.logStore().sync(scope.guard(round::recordSync));
     }
 

@@ -92,9 +92,15 @@ public final class FollowerTracker {
                 .build();
     }
 
-    /** Returns whether {@code follower} would be a healthy primary by its own report, and is not quarantined. */
+    /** Returns whether {@code follower} reports itself healthy, is not quarantined, and is connected as well as any other. */
     public boolean isEligible(String follower) {
-        return isReachable(follower) && getReport(follower).getEligible() && !quarantine.isQuarantined(follower);
+        return isReachable(follower)
+                && getReport(follower).getEligible()
+                && !quarantine.isQuarantined(follower)
+                && followers.keySet().stream()
+                        .filter(this::isReachable)
+                        .allMatch(other -> getReport(other).getConnectivity()
+                                <= getReport(follower).getConnectivity());
     }
 
     private void pollLostSites() {

@@ -46,6 +46,12 @@ public final class ObserverTable {
         return listObservers(entry -> entry.observer().kind() == kind && filter.test(entry.report()));
     }
 
+    /** Returns the number of connected routers, plus 1 if a gateway is connected. */
+    public int computeConnectivity() {
+        return listConnected(ProcessKind.ROUTER).size()
+                + Math.min(1, listConnected(ProcessKind.GATEWAY).size());
+    }
+
     public boolean isSilenceReported() {
         return !listObservers(entry -> entry.report().getSilenceMs() > 0).isEmpty();
     }
