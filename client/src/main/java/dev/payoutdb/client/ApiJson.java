@@ -49,13 +49,13 @@ public final class ApiJson {
     }
 
     @SuppressWarnings("TypeParameterUnusedInFormals") // JavaType, unlike Class, has no type parameter.
+    static <T> T decode(byte[] json, JavaType type) throws IOException {
+        return MAPPER.readValue(json, type);
+    }
+
     /** Decodes {@code json}, and ignores the fields that {@code type} lacks. */
     public static <T> T decode(byte[] json, Class<T> type) throws IOException {
         return decode(json, createType(type));
-    }
-
-    static <T> T decode(byte[] json, JavaType type) throws IOException {
-        return MAPPER.readValue(json, type);
     }
 
     static JavaType createType(Class<?> type) {

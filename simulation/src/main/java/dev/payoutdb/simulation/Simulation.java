@@ -63,7 +63,7 @@ public final class Simulation {
         STANDARD,
         /** The provider's contract bounds a request's lifetime, so no payout may stay uncertain. */
         PROVIDER_BOUND,
-        /** At the end, one site is destroyed for good under load. */
+        /** At the end, one site is destroyed permanently under load. */
         SITE_LOSS,
         /** All witnesses are in east. East is lost, and an operator forces a failover. */
         FORCED_FAILOVER,

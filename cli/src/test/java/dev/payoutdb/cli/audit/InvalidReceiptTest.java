@@ -103,7 +103,8 @@ class InvalidReceiptTest {
         String path = exchange.getRequestURI().getPath();
         String items = switch (path) {
             case "/v1/shards" -> "{\"shard\": 0, \"epoch\": 1, \"nodes\": []}";
-            case "/v1/payouts" -> "{" + FIELDS + ", \"state\": \"paid\"}";
+            case "/v1/payouts" ->
+                "{" + FIELDS + ", \"state\": \"paid\", \"commit\": {\"shard\": 0, \"epoch\": 1, \"position\": 2}}";
 
             case "/v1/receipts" ->
                 String.join(",", selectAfter(log, exchange.getRequestURI().getQuery()));

@@ -207,7 +207,7 @@ public final class SimulatedBank {
         }
     }
 
-    /** Makes the receipt of {@code idempotencyKey} unreadable in lookups and in the log, for good. */
+    /** Makes the receipt of {@code idempotencyKey} unreadable in lookups and in the log, permanently. */
     public void invalidateReceipt(String idempotencyKey) {
         world.trace().recordEvent("fault.invalid-receipt", idempotencyKey);
         invalidReceiptKeys.add(idempotencyKey);

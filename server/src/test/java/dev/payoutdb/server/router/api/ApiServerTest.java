@@ -16,6 +16,10 @@ import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BufferBudget;
+import dev.payoutdb.server.router.api.http.ConnectionGuard;
+import dev.payoutdb.server.router.api.http.ConnectionLimit;
+import dev.payoutdb.server.router.api.http.Dispatcher;
+import dev.payoutdb.server.router.api.http.Route;
 import dev.payoutdb.server.router.api.http.StaticFiles;
 import dev.payoutdb.server.security.CredentialFile;
 import dev.payoutdb.server.security.Role;
@@ -24,10 +28,12 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.PfxOptions;
 import java.io.BufferedReader;
@@ -67,6 +73,8 @@ class ApiServerTest {
     private final List<Socket> sockets = new ArrayList<>();
     private String token;
     private int port;
+    private Environment environment;
+    private ApiServer server;
 
     @AfterEach
     void stopServer() throws IOException {
@@ -147,6 +155,36 @@ class ApiServerTest {
         assertThat(readHead(incomplete)).startsWith("HTTP/1.1 408");
         assertThat(unauthenticated.getInputStream().read()).isEqualTo(-1);
         await().until(() -> getGauge("buffered.bytes") == 0 && getGauge("connections") == 1);
+    }
+
+    @Test
+    void letsAStreamThatMakesProgressOutlastItsFirstTimeout() throws IOException {
+        startServer(null);
+        Route route = new Route(HttpMethod.GET, "/stream", Route.Access.CLIENT_READ, exchange -> {
+            exchange.reserve(1_000);
+            List<Runnable> firstTimeouts = List.copyOf(loop.longTimeouts);
+            exchange.startStream("text/plain");
+            exchange.writeChunk(Buffer.buffer("first\n"), () -> {
+                firstTimeouts.stream().filter(loop.longTimeouts::contains).forEach(Runnable::run);
+                exchange.endStream(Buffer.buffer("last\n"));
+            });
+        });
+        Dispatcher dispatcher = new Dispatcher(
+                environment,
+                List.of(route),
+                server.getAuthenticator(),
+                new BufferBudget(HEAP_BYTES),
+                new ConnectionGuard(environment, new ConnectionLimit(1)));
+        port = Future.<HttpServer>future(listening -> context.runOnContext(_ -> vertx.createHttpServer()
+                        .requestHandler(dispatcher::handleRequest)
+                        .listen(0, "127.0.0.1")
+                        .onComplete(listening)))
+                .await()
+                .actualPort();
+
+        assertThat(createReader(send(createHead("GET", "/stream", "Connection: close")))
+                        .lines())
+                .contains("first", "last");
     }
 
     @Test
@@ -259,10 +297,10 @@ class ApiServerTest {
                 new ProcessSpec("router", ProcessKind.ROUTER, "east", ProcessSpec.NO_SHARD, ""),
                 new ProcessSpec("node", ProcessKind.NODE, "east", 0, ""));
         Topology topology = new Topology("test", List.of("group"), processes, false, Map.of());
-        Environment environment =
+        environment =
                 new Environment("router", loop, new DisconnectedNetwork(), new Random(1), () -> topology, metrics);
         Router router = new Router(environment);
-        ApiServer server = new ApiServer(vertx, new ApiConfig("127.0.0.1", port, tls, file), metrics, HEAP_BYTES);
+        server = new ApiServer(vertx, new ApiConfig("127.0.0.1", port, tls, file), metrics, HEAP_BYTES);
         Future.<Void>future(listening -> context.runOnContext(
                         _ -> server.listen(environment, router, new HealthMonitor(environment, router, ""))
                                 .onComplete(listening)))

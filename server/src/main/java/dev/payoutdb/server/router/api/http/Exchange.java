@@ -157,10 +157,8 @@ public final class Exchange {
         }
     }
 
-    /** Replaces the reservation and restarts its timeout, for a stream that has made progress. */
-    public void renewReservation(long bytes) {
-        requireNonNull(bufferTimeout).cancel();
-        bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireReservation);
+    /** Replaces the reservation, for a stream whose pages differ in size. */
+    public void replaceReservation(long bytes) {
         budget.release(reservedBytes);
         reservedBytes = 0;
         reserve(bytes);
@@ -327,11 +325,20 @@ public final class Exchange {
     public void writeChunk(Buffer chunk, Step next) {
         request.response().write(chunk).onComplete(result -> {
             if (result.succeeded()) {
+                restartBufferTimeout();
                 runLater(next);
             } else {
                 finishExchange();
             }
         });
+    }
+
+    /** A stream may last as long as the client keeps reading it. */
+    private void restartBufferTimeout() {
+        if (bufferTimeout != null && !finished) {
+            bufferTimeout.cancel();
+            bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireReservation);
+        }
     }
 
     public void endStream(Buffer lastChunk) {

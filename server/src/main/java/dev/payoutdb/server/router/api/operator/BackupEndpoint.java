@@ -106,7 +106,7 @@ public final class BackupEndpoint {
             exchange.endStream(Buffer.buffer());
             return;
         }
-        exchange.renewReservation(RESERVED_BYTES);
+
         if (isFirst) {
             exchange.startStream("application/octet-stream");
         }

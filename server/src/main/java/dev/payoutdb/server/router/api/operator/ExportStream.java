@@ -79,7 +79,7 @@ final class ExportStream {
                 .mapToLong(BufferBudget::estimateExcessBytes)
                 .sum();
         // The pending pages are assumed to have payouts as large as this one's.
-        exchange.renewReservation(MAX_PENDING_PAGE_COUNT * (USUAL_PAGE_BYTES + excessBytes));
+        exchange.replaceReservation(MAX_PENDING_PAGE_COUNT * (USUAL_PAGE_BYTES + excessBytes));
         range.scan()
                 .findRemainder(reply)
                 .ifPresent(remainder -> pendingPages.addFirst(requestPage(new Range(remainder, range.filter()))));
