@@ -48,6 +48,24 @@ class CatchUpTest extends Scenario {
     }
 
     @SeededTest
+    void readsTheUncommittedTailOfAFarWitnessBeforeTheSeal(long seed) {
+        start(seed);
+        List<String> keys = new ArrayList<>(writeGap());
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)
+                .and(packet -> packet.involves(getWitness(Site.WEST).getName())));
+        keys.add(writePayoutInTail());
+        firstPrimary.cutPower();
+        cluster.runFor(1_000);
+        List<Packet> reads = recordPackets(matchFrom(standby, MessageCase.CHUNK_READ));
+        assertThat(standby.getNode().getState().findPayout(keys.getLast())).isNull();
+
+        awaitPromotionAfter(() -> {});
+
+        assertThat(reads).isEmpty();
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
     void readsNoWitnessWhileThePrimaryIsNotSuspected(long seed) {
         start(seed);
         List<Packet> reads = recordPackets(packet -> packet.hasKind(MessageCase.CHUNK_READ));
@@ -190,11 +208,7 @@ class CatchUpTest extends Scenario {
     void listsTheTailThatWasCopiedBeforeARestart(long seed) {
         start(seed);
         beginStall();
-        // No append tells a witness that the payout is committed.
-        long position = getCommittedPosition();
-        network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)
-                .and(packet -> packet.envelope().getWitnessAppend().getCommittedPosition() > position + 1));
-        String key = writePayout();
+        String key = writePayoutInTail();
         PacketFilter appends = network.dropPackets(matchFrom(standby, MessageCase.WITNESS_APPEND));
         firstPrimary.destroy();
         awaitMatch(appends);
@@ -366,6 +380,14 @@ class CatchUpTest extends Scenario {
         List<String> keys = writePayouts(3);
         cluster.runFor(1_000);
         return keys;
+    }
+
+    /** Writes a payout, and drops the appends that would tell a witness that it is committed. */
+    private String writePayoutInTail() {
+        long claimPosition = getCommittedPosition() + 1;
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)
+                .and(packet -> packet.envelope().getWitnessAppend().getCommittedPosition() > claimPosition));
+        return writePayout();
     }
 
     private void setRemoteBodies(ClusterConfig config, int value) {

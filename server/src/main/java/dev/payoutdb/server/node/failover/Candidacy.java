@@ -269,7 +269,7 @@ public final class Candidacy {
         long committedPosition =
                 isForced() ? 0 : CopyPlan.findCommittedPosition(selected, sealed.values(), inputs.oldForcedEpoch());
         gapCopy.copyTail(
-                new CopyPlan(selected, committedPosition, selected.getEndPosition(), sources),
+                new CopyPlan(selected, committedPosition, sources),
                 () -> appendEpochStart(selected),
                 this::failCandidacy);
     }

@@ -16,11 +16,10 @@ import java.util.TreeMap;
  *
  * @param evidence the log to copy
  * @param committedPosition the position up to which {@code evidence} is known to be committed
- * @param endPosition the last position to copy
  * @param sources in order of preference
  */
-record CopyPlan(LogSummary evidence, long committedPosition, long endPosition, List<Source> sources) {
-    static final CopyPlan EMPTY = new CopyPlan(LogSummary.getDefaultInstance(), 0, 0, List.of());
+record CopyPlan(LogSummary evidence, long committedPosition, List<Source> sources) {
+    static final CopyPlan EMPTY = new CopyPlan(LogSummary.getDefaultInstance(), 0, List.of());
 
     /** A log to read from. {@code fence} has the grant and the incarnation that a sealed witness checks. */
     record Source(String name, LogSummary log, ChunkRead fence) {
@@ -39,7 +38,7 @@ record CopyPlan(LogSummary evidence, long committedPosition, long endPosition, L
         }
     }
 
-    /** Plans the copy of what the witnesses of {@code survey}, which need not be sealed, know to be committed. */
+    /** Plans the copy of the log that a seal of the witnesses of {@code survey} would now select. */
     static CopyPlan createCatchUp(ShardContext context, Map<String, WitnessStatus> survey, long forcedEpoch) {
         Map<String, WitnessStatus> current = new TreeMap<>(survey);
         current.values().removeIf(status -> !SealQuorum.isCurrent(status, forcedEpoch));
@@ -53,7 +52,7 @@ record CopyPlan(LogSummary evidence, long committedPosition, long endPosition, L
                 .map(entry ->
                         Source.createUnfenced(entry.getKey(), entry.getValue().getLog()))
                 .toList();
-        return new CopyPlan(evidence, committedPosition, committedPosition, sources);
+        return new CopyPlan(evidence, committedPosition, sources);
     }
 
     /** Prefers this node's site, and avoids the primary's, which may have failed with it. */

@@ -1,7 +1,5 @@
 package dev.payoutdb.server.node.failover;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogChunk;
@@ -16,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the records that replication has not delivered into this node's log, with their bodies, each part from the
@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * copy waits for the disk, and never for the state.
  */
 final class GapCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(GapCopy.class);
+
     private final ShardContext context;
     private final Scope scope;
     private final Runnable onProgress;
@@ -44,13 +46,11 @@ final class GapCopy {
         scope.onClose(this::cancelRead);
     }
 
-    /** Before the seal: copies and applies committed records, so a wrong suspicion leaves nothing to undo. */
+    /**
+     * Before the seal: copies the evidence, and applies its committed part. A wrong suspicion leaves nothing to undo, because
+     * replication confirms or replaces an uncommitted tail.
+     */
     void catchUp(CopyPlan catchUpPlan) {
-        checkState(
-                catchUpPlan.endPosition() == catchUpPlan.committedPosition(),
-                "A catch-up has endPosition=%s, but committedPosition=%s",
-                catchUpPlan.endPosition(),
-                catchUpPlan.committedPosition());
         setPlan(catchUpPlan);
         if (continuesCommittedLog()) {
             copiedPosition = log.findEndOfWholeChunks(log.getCommittedPosition(), findCommonPosition());
@@ -89,13 +89,13 @@ final class GapCopy {
     }
 
     private void readNextSource() {
-        if (copiedPosition >= plan.endPosition()) {
+        if (copiedPosition >= plan.evidence().getEndPosition()) {
             onCopied.run();
             return;
         }
         for (CopyPlan.Source source : unreadSources) {
-            long endPosition =
-                    Math.min(plan.endPosition(), LogSummaries.findCommonPosition(source.log(), plan.evidence()));
+            long endPosition = Math.min(
+                    plan.evidence().getEndPosition(), LogSummaries.findCommonPosition(source.log(), plan.evidence()));
             if (source.log().getBase().getPosition() <= copiedPosition && endPosition > copiedPosition) {
                 unreadSources.remove(source);
                 read = new SourceRead(source.name());
@@ -123,8 +123,15 @@ final class GapCopy {
         copiedPosition = Math.clamp(copiedPosition, log.getCommittedPosition(), findCommonPosition());
         context.getReplayPoint().limitTo(copiedPosition);
         for (LogChunk chunk : chunks) {
+            if (chunk.getFirstPosition() != copiedPosition + 1) {
+                continue;
+            }
             LogPoint last = Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
-            if (chunk.getFirstPosition() == copiedPosition + 1 && LogSummaries.contains(plan.evidence(), last)) {
+            // Only a committed record disproves this node's own tail, which a seal could otherwise still select.
+            boolean displacesTail = chunk.getFirstPosition() <= log.getEnd().getPosition()
+                    && log.getEpochAt(chunk.getFirstPosition()) != chunk.getEpoch();
+            if (LogSummaries.contains(plan.evidence(), last)
+                    && (!displacesTail || last.getPosition() <= plan.committedPosition())) {
                 ChunkWriter.storeChunk(log, chunk);
                 copiedPosition = last.getPosition();
             }
@@ -142,6 +149,7 @@ final class GapCopy {
     private void commitWholeChunks(long position) {
         if (position > log.getCommittedPosition() && continuesCommittedLog()) {
             long matchingPosition = Math.min(position, findCommonPosition());
+            context.stateMachine().expectPromotion();
             context.stateMachine()
                     .commitThrough(log.findEndOfWholeChunks(log.getCommittedPosition(), matchingPosition));
         }
@@ -149,6 +157,8 @@ final class GapCopy {
 
     private final class SourceRead implements ChunkFetcher.Sink {
         private final String source;
+        private final long startPosition = copiedPosition;
+        private final long startedAtMs = context.getMonotonicMs();
         private final Scope readScope = context.createScope();
 
         SourceRead(String source) {
@@ -173,6 +183,12 @@ final class GapCopy {
 
         @Override
         public void finish(boolean isComplete) {
+            LOG.info(
+                    "Copied the positions ({}, {}] from source={} in duration_ms={}",
+                    startPosition,
+                    copiedPosition,
+                    source,
+                    context.getMonotonicMs() - startedAtMs);
             cancelRead();
             readNextSource();
         }

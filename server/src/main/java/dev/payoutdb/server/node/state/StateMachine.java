@@ -24,6 +24,9 @@ public final class StateMachine {
     /** By default a gap of 50,000 payouts fits one generation, and is reconciled without a read from the store. */
     private static final int GAP_GENERATION_FACTOR = 3;
 
+    /** How long after a catch-up its promotion and first payouts are expected to take, the failure timeout included. */
+    private static final long PROMOTION_WINDOW_MS = 3_000;
+
     private final Environment environment;
     private final KeyValueStore store;
     private final ShardLog log;
@@ -41,6 +44,7 @@ public final class StateMachine {
     private long flushedPosition;
     private long requiredFlushPosition;
     private long lastWriteAtMs;
+    private long promotionExpectedUntilMs = Long.MIN_VALUE;
     private boolean applyScheduled;
     private boolean writing;
     private boolean stopped;
@@ -189,7 +193,7 @@ public final class StateMachine {
             suspendAfterDamage(e);
             return;
         }
-        if (state.isReadable()) {
+        if (!isInFailover()) {
             gapSpilled = false;
         } else if (!gapSpilled && !writing) {
             holdsGap = true;
@@ -202,6 +206,15 @@ public final class StateMachine {
         if (applyScheduled) {
             environment.loop().schedule(0, this::applySlice);
         }
+    }
+
+    /** Keeps the next changes in memory, so that writing them does not compete with a promotion. */
+    public void expectPromotion() {
+        promotionExpectedUntilMs = environment.loop().monotonicMillis() + PROMOTION_WINDOW_MS;
+    }
+
+    private boolean isInFailover() {
+        return !state.isReadable() || environment.loop().monotonicMillis() < promotionExpectedUntilMs;
     }
 
     private boolean hasBacklog() {
@@ -230,7 +243,7 @@ public final class StateMachine {
         if (state.repairing && state.getApplied().getPosition() > writtenPosition) {
             writeGeneration();
         }
-        if (!state.isReadable()) {
+        if (isInFailover()) {
             lastWriteAtMs = environment.loop().monotonicMillis();
             return;
         }
@@ -247,7 +260,7 @@ public final class StateMachine {
         }
         writing = true;
         boolean isLarge = isGenerationFull() || holdsGap;
-        gapSpilled = !state.isReadable();
+        gapSpilled = isInFailover();
         holdsGap = false;
         long position = state.getApplied().getPosition();
         boolean flush = flushedPosition < requiredFlushPosition
