@@ -41,6 +41,7 @@ final class BodySearch implements ChunkFetcher.Sink {
     private final PayoutAppender appender;
     private final String source;
     private final Consumer<Boolean> onFinished;
+    private long appendedPosition;
     private int unprocessedPageCount;
     private boolean requestOutstanding;
     private @Nullable Runnable afterPages;
@@ -117,13 +118,17 @@ final class BodySearch implements ChunkFetcher.Sink {
     }
 
     private void restoreMatches(List<Candidate> candidates) {
+        long previousEndPosition = commitLog.getEndPosition();
         for (Candidate candidate : candidates) {
             StoredPayoutOrBuilder payout = context.getState().findPayoutView(candidate.idempotencyKey());
             if (payout != null) {
                 appender.restoreBody(payout, candidate.body(), candidate.requestHash(), GapStatus.RECOVERED, source);
             }
         }
-        commitLog.flushNow();
+        if (commitLog.getEndPosition() > previousEndPosition) {
+            appendedPosition = commitLog.getEndPosition();
+            commitLog.flushNow();
+        }
         unprocessedPageCount--;
         continueIfProcessed();
     }
@@ -151,7 +156,7 @@ final class BodySearch implements ChunkFetcher.Sink {
         Runnable next = afterPages;
         if (next != null && unprocessedPageCount == 0) {
             afterPages = null;
-            commitLog.awaitAllApplied(next);
+            commitLog.awaitApplied(appendedPosition, next);
         }
     }
 }

@@ -45,7 +45,7 @@ final class ReceiptLogFollower {
     private final CommitLog commitLog;
     private final ReceiptLogScans scans;
     private final ReceiptNotices notices;
-    private final BooleanSupplier isConfigurationCurrent;
+    private final BooleanSupplier hasHeardPeers;
     private final ShardState state;
     private final Map<String, Subscription> subscriptions = new TreeMap<>();
     private boolean confirming;
@@ -56,8 +56,8 @@ final class ReceiptLogFollower {
             CommitLog commitLog,
             ReceiptLogScans scans,
             ReceiptNotices notices,
-            BooleanSupplier isConfigurationCurrent) {
-        this.isConfigurationCurrent = isConfigurationCurrent;
+            BooleanSupplier hasHeardPeers) {
+        this.hasHeardPeers = hasHeardPeers;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -100,8 +100,8 @@ final class ReceiptLogFollower {
             }
             areAllChecked &= !subscription.blocksSending;
         }
-        // The topology files may name a provider that only a lost history has used.
-        if (areAllChecked && !unchecked.isEmpty() && !confirming && isConfigurationCurrent.getAsBoolean()) {
+        // A witness's file may name a provider that only a lost history has used, and a follower may have its records.
+        if (areAllChecked && !unchecked.isEmpty() && !confirming && hasHeardPeers.getAsBoolean()) {
             confirming = true;
             confirmAssumptions(unchecked);
         }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,6 +34,8 @@ final class ReceiptReader {
 
     /** The most unprocessed pages of a store. Reading ahead keeps the round trips from adding to the processing time. */
     private static final int MAX_QUEUED_STORE_PAGES = 8;
+
+    private static final int MAX_UNCOMMITTED_STORE_PAGES = 4;
     /** Scans run beside payouts, whose acknowledgements wait for each slice. */
     private static final int SCAN_SLICE_RECEIPTS = 500;
 
@@ -45,6 +49,9 @@ final class ReceiptReader {
     /** The last record that the processing of receipts has appended. */
     private long appendedPosition;
 
+    /** The value of {@link #appendedPosition} before each of the last pages. */
+    private final Queue<Long> recentPagePositions = EvictingQueue.create(MAX_UNCOMMITTED_STORE_PAGES);
+
     ReceiptReader(ShardContext context, Scope scope, CommitLog commitLog, Predicate<String> isPulling) {
         this.context = context;
         this.scope = scope;
@@ -54,10 +61,12 @@ final class ReceiptReader {
 
     /** Hands the receipts of {@code page} to {@code onPage}, and runs {@code onDone} when there is room for more. */
     private void processPage(ReceiptPage page, Consumer<List<Receipt>> onPage, Runnable onDone) {
-        long previousPosition = appendedPosition;
+        recentPagePositions.add(appendedPosition);
+        // A scan runs beside payouts, so only its current page may be uncommitted.
+        long previousPosition = page.getCompressedPages().isEmpty() ? appendedPosition : recentPagePositions.element();
         List<Receipt> receipts = new ArrayList<>();
         Runnable parse = () -> receipts.addAll(ReceiptPages.readReceipts(page));
-        // One page may be uncommitted while the next is processed.
+
         Runnable next = () -> commitLog.awaitApplied(previousPosition, onDone);
         context.environment()
                 .loop()

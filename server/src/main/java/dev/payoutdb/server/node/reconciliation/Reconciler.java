@@ -52,6 +52,7 @@ public final class Reconciler implements StateListener {
     private final Set<String> checkedSources = new TreeSet<>();
     private final Set<String> unreachableSources = new TreeSet<>();
     private final Set<Long> appendedSignOffs = new HashSet<>();
+    private final Set<String> reportedFollowers = new HashSet<>();
     private List<String> bodySources = List.of();
     private Runnable onResultAppended = () -> {};
 
@@ -78,7 +79,13 @@ public final class Reconciler implements StateListener {
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
                 new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
-        logFollower = new ReceiptLogFollower(context, scope, commitLog, scans, notices, isConfigurationCurrent);
+        logFollower = new ReceiptLogFollower(
+                context,
+                scope,
+                commitLog,
+                scans,
+                notices,
+                () -> isConfigurationCurrent.getAsBoolean() && !awaitsFollowerReports());
         lookups = new ReceiptLookups(
                 context,
                 scope,
@@ -114,7 +121,15 @@ public final class Reconciler implements StateListener {
     }
 
     public void observeFollower(String follower, LogPoint committed) {
+        reportedFollowers.add(follower);
         restoreDetector.observeFollower(follower, committed);
+    }
+
+    private boolean awaitsFollowerReports() {
+        return state.getLedgers().findPossibleRestore().isPresent()
+                && !reportedFollowers.containsAll(context.getPeerNodes())
+                && context.getMonotonicMs() - recovery.getStartTimeMs(Phase.FENCING)
+                        < Recovery.ASSUMPTION_REPORT_TIMEOUT_MS;
     }
 
     public void receiveNotice(String peer, Envelope request) {

@@ -63,7 +63,7 @@ public final class Recovery {
     public static final long WITNESS_DISCOVERY_TIMEOUT_MS = 700;
 
     /** RECOVERING_BODIES: how long after CONFIGURING they wait for a follower's first report. */
-    public static final long FOLLOWER_DISCOVERY_TIMEOUT_MS = 200;
+    public static final long FOLLOWER_DISCOVERY_TIMEOUT_MS = 150;
 
     /** RECOVERING_BODIES: the silence of a source after which the next one is searched. */
     public static final long NEXT_SOURCE_SILENCE_MS = 1_000;
@@ -85,6 +85,9 @@ public final class Recovery {
 
     /** Until FINISHED, but at most this long after the seal, followers get no records. */
     public static final long FETCH_HOLD_MS = 2_000;
+
+    /** After CONFIGURING: how long a seal's assumption waits for every follower, whose disk may disprove it. */
+    public static final long ASSUMPTION_REPORT_TIMEOUT_MS = 2_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
