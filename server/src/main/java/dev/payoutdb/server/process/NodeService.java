@@ -18,6 +18,8 @@ final class NodeService implements Service {
         runtime = LoopRuntime.create(context);
         opened = directory.openStore(() -> runtime.call(() -> openNode(directory, runtime.getEnvironment())));
         runtime.start(opened.node()::start);
+        runtime.run(
+                () -> runtime.getEnvironment().loop().schedule(ClassPreloader.DELAY_MS, ClassPreloader::startLoading));
     }
 
     private static OpenNode openNode(DataDirectory directory, Environment environment) {
