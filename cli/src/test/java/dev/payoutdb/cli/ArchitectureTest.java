@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
+import dev.payoutdb.server.node.state.StateCaches;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.IdentityHashMap;
@@ -46,8 +47,8 @@ class ArchitectureTest {
                     "..server.security",
                     "..server.transport",
                     "..storage.disk")
-            .or(nameMatching(".*\\.storage\\.kv\\.Rocks.*"))
-            .or(belongToAnyOf(BankProviderConfig.class, BankProviderFactory.class));
+            .or(nameMatching(".*\\.storage\\.kv\\.(Rocks|Caching|RowCache).*"))
+            .or(belongToAnyOf(BankProviderConfig.class, BankProviderFactory.class, StateCaches.class));
 
     /** The code that the simulation replays from a seed. A new package is included unless it is listed as an adapter. */
     private static final DescribedPredicate<JavaClass> PROTOCOL = resideInAnyPackage(

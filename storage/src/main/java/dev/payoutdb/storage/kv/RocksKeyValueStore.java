@@ -9,6 +9,8 @@ import dev.payoutdb.storage.disk.DurableFiles;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +49,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     /** Lies among the database's files, so that their replacement removes it. */
     private static final String DAMAGE_MARKER_NAME = "DAMAGED";
 
+    private static final int DIRECT_BUFFER_BYTES = 1 << 10;
     private static final Duration MANIFEST_CHANGE_DELAY = Duration.ofMillis(100);
 
     @FunctionalInterface
@@ -102,11 +105,19 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
 
     private void writeBatch(RocksDB handle, Iterable<Mutation> mutations) throws RocksDBException {
-        try (WriteBatch batch = new WriteBatch()) {
+        try (WriteBatch batch = new WriteBatch();
+                Arena arena = Arena.ofConfined()) {
+            // The JNI layer allocates and copies each array, and reads a direct buffer in place.
+            ByteBuffer keyBuffer = arena.allocate(DIRECT_BUFFER_BYTES).asByteBuffer();
+            ByteBuffer valueBuffer = arena.allocate(DIRECT_BUFFER_BYTES).asByteBuffer();
             for (Mutation mutation : mutations) {
                 byte[] value = mutation.value();
                 if (value == null) {
                     batch.delete(mutation.key());
+                } else if (Math.max(mutation.key().length, value.length) <= DIRECT_BUFFER_BYTES) {
+                    batch.put(
+                            keyBuffer.clear().put(mutation.key()).flip(),
+                            valueBuffer.clear().put(value).flip());
                 } else {
                     batch.put(mutation.key(), value);
                 }

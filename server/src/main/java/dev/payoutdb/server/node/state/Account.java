@@ -1,24 +1,66 @@
 package dev.payoutdb.server.node.state;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 
-/** The mutable form of a {@link StoredAccount}. */
+/** The mutable form of a {@link StoredAccount}. Every payout decodes and encodes one, so that builds no message. */
 final class Account {
-    private final TotalSet totals;
+    /** Bounds the encoded fields other than the totals and the newest key's characters. */
+    private static final int MAX_SCALAR_BYTES = 40;
+
+    private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+    private final TotalSet totals = new TotalSet(List.of());
     private long payoutCount;
-    private String newestKey;
+    private String newestKey = "";
     private long versionEpoch;
     private long version;
 
-    Account(StoredAccount stored) {
-        totals = new TotalSet(stored.getTotalsList());
-        payoutCount = stored.getPayoutCount();
-        newestKey = stored.getNewestKey();
-        versionEpoch = stored.getVersionEpoch();
-        version = stored.getVersion();
+    static Account decodeRow(byte[] row) {
+        Account account = new Account();
+        CodedInputStream input = CodedInputStream.newInstance(row);
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                switch (WireFormat.getTagFieldNumber(tag)) {
+                    case StoredAccount.PAYOUT_COUNT_FIELD_NUMBER -> account.payoutCount = input.readUInt64();
+                    case StoredAccount.TOTALS_FIELD_NUMBER -> account.totals.readTotal(input);
+                    case StoredAccount.NEWEST_KEY_FIELD_NUMBER -> account.newestKey = input.readString();
+                    case StoredAccount.VERSION_EPOCH_FIELD_NUMBER -> account.versionEpoch = input.readUInt64();
+                    case StoredAccount.VERSION_FIELD_NUMBER -> account.version = input.readUInt64();
+                    default -> throw new IOException("Unknown tag=" + tag);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot decode an account's row", e);
+        }
+        return account;
+    }
+
+    /** Returns the bytes that Protobuf gives the {@link StoredAccount}. The account must have a payout. */
+    byte[] encodeRow() {
+        byte[] buffer =
+                new byte[MAX_SCALAR_BYTES + MAX_UTF8_BYTES_PER_CHAR * newestKey.length() + totals.getMaxEncodedBytes()];
+        CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+        try {
+            output.writeUInt64(StoredAccount.PAYOUT_COUNT_FIELD_NUMBER, payoutCount);
+            totals.writeTotals(StoredAccount.TOTALS_FIELD_NUMBER, output);
+            output.writeByteArray(StoredAccount.NEWEST_KEY_FIELD_NUMBER, newestKey.getBytes(StandardCharsets.UTF_8));
+            output.writeUInt64(StoredAccount.VERSION_EPOCH_FIELD_NUMBER, versionEpoch);
+            output.writeUInt64(StoredAccount.VERSION_FIELD_NUMBER, version);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode an account's row", e);
+        }
+        return Arrays.copyOf(buffer, output.getTotalBytesWritten());
     }
 
     String getNewestKey() {
@@ -40,15 +82,5 @@ final class Account {
         totals.add(payout, state, GapStatus.GAP_STATUS_UNSPECIFIED, 1);
         versionEpoch = stamp.epoch();
         version = stamp.position();
-    }
-
-    StoredAccount toStored() {
-        return StoredAccount.newBuilder()
-                .setPayoutCount(payoutCount)
-                .addAllTotals(totals.toTotals())
-                .setNewestKey(newestKey)
-                .setVersionEpoch(versionEpoch)
-                .setVersion(version)
-                .build();
     }
 }

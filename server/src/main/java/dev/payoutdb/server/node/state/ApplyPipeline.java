@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Applies consecutive chunks to a state, one slice at a time. During a backlog, other threads parse the next slices and
- * read their rows from the store.
+ * Applies consecutive chunks to a state, one slice at a time. During a backlog, other threads read the rows of the next slices
+ * from the store. The loop parses each chunk itself, because messages that another core built cost it more in cache misses.
  */
 final class ApplyPipeline {
     private static final int SLICES_PER_PAGE = 8;
@@ -31,12 +31,12 @@ final class ApplyPipeline {
     }
 
     private static final class Slice {
-        final Deque<ParsedChunk> chunks = new ArrayDeque<>();
+        final Deque<LogChunk> chunks;
         final ReadAhead rows = new ReadAhead();
         boolean isReady;
 
-        void parse(List<LogChunk> encoded) {
-            encoded.forEach(chunk -> chunks.add(ParsedChunk.parse(chunk)));
+        Slice(List<LogChunk> chunks) {
+            this.chunks = new ArrayDeque<>(chunks);
         }
     }
 
@@ -69,15 +69,14 @@ final class ApplyPipeline {
     /** Applies the next slice, or a part of it. The source must have unapplied chunks, and {@link #isWaiting} be false. */
     void applySlice() {
         if (slices.isEmpty()) {
-            Slice first = new Slice();
-            first.parse(readChunks());
+            Slice first = new Slice(readChunks());
             first.isReady = true;
             slices.add(first);
         }
         prepareSlices();
         Slice slice = slices.getFirst();
         long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
-        while (!slice.chunks.isEmpty() && applier.applyChunk(slice.chunks.getFirst())) {
+        while (!slice.chunks.isEmpty() && applier.applyChunk(ParsedChunk.parse(slice.chunks.getFirst()))) {
             slice.chunks.removeFirst();
 
             if (!slice.chunks.isEmpty() && state.tables.getDirtyBytes() >= dirtyBytesLimit) {
@@ -108,14 +107,13 @@ final class ApplyPipeline {
     }
 
     private Slice prepareSlice(List<LogChunk> chunks) {
-        Slice slice = new Slice();
+        Slice slice = new Slice(chunks);
         List<String> payoutKeys = new ArrayList<>();
         List<String> accountIds = new ArrayList<>();
         loop.executeBlocking(
                 () -> {
-                    slice.parse(chunks);
                     Set<String> createdKeys = new HashSet<>();
-                    slice.chunks.forEach(chunk -> chunk.collectRowKeys(createdKeys, payoutKeys, accountIds));
+                    chunks.forEach(chunk -> ParsedChunk.collectRowKeys(chunk, createdKeys, payoutKeys, accountIds));
                 },
                 () -> {
                     if (!closed) {

@@ -1,5 +1,8 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,13 +13,17 @@ import java.util.TreeMap;
  * and a scan that walked them all would block the event loop. So this counts the rows in each range of positions, and a
  * scan reads only a few ranges that have rows.
  */
-final class KeyIndex {
+final class KeyIndex implements WriteBackTable {
     private static final int RANGE_BITS = 13;
     private static final int MAX_RANGES_PER_SCAN = 8;
     private static final int LOAD_PAGE_ROWS = 10_000;
+    private static final int ENTRY_BYTES = 80;
 
     private final PositionTable<String> table;
     private final NavigableMap<Long, Integer> rowCountByRange = new TreeMap<>();
+
+    /** Insertions that the table lacks. Most are deleted again before a scan or a write needs them in order. */
+    private Long2ObjectMap<String> newKeys = new Long2ObjectOpenHashMap<>();
 
     KeyIndex(PositionTable<String> table) {
         this.table = table;
@@ -28,17 +35,44 @@ final class KeyIndex {
     }
 
     WriteBackTable getTable() {
-        return table;
+        return this;
     }
 
     void insert(long position, String idempotencyKey) {
-        table.insert(position, idempotencyKey);
-        addToCount(position, 1);
+        newKeys.put(position, idempotencyKey);
     }
 
     void delete(long position) {
-        table.delete(position);
-        addToCount(position, -1);
+        if (newKeys.remove(position) == null) {
+            table.delete(position);
+            addToCount(position, -1);
+        }
+    }
+
+    private void moveNewKeysToTable() {
+        if (!newKeys.isEmpty()) {
+            newKeys.keySet().longStream().sorted().forEach(position -> {
+                table.insert(position, newKeys.get(position));
+                addToCount(position, 1);
+            });
+            newKeys = new Long2ObjectOpenHashMap<>();
+        }
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        return table.getDirtyBytes() + (long) newKeys.size() * ENTRY_BYTES;
+    }
+
+    @Override
+    public Iterable<Mutation> freezeGeneration() {
+        moveNewKeysToTable();
+        return table.freezeGeneration();
+    }
+
+    @Override
+    public void dropFrozenGeneration() {
+        table.dropFrozenGeneration();
     }
 
     private void addToCount(long position, int change) {
@@ -48,6 +82,7 @@ final class KeyIndex {
 
     /** Returns the next entries after {@code afterPosition}: at most {@code limit}, and none only at the end. */
     List<IndexEntry> scan(long afterPosition, int limit) {
+        moveNewKeysToTable();
         List<IndexEntry> entries = new ArrayList<>();
         int rangeCount = 0;
         for (long range :

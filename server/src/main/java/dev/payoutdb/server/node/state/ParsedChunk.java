@@ -15,18 +15,23 @@ record ParsedChunk(LogChunk chunk, List<LogRecord> records, List<ByteString> bod
     static ParsedChunk parse(LogChunk chunk) {
         return new ParsedChunk(
                 chunk,
-                Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList(),
+                parseRecords(chunk),
                 Protos.parse(BodyList.parser(), chunk.getBodies()).getBodiesList());
     }
 
+    private static List<LogRecord> parseRecords(LogChunk chunk) {
+        return Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList();
+    }
+
     /** Adds the payouts and accounts that applying the chunk reads, apart from those of rare records. */
-    void collectRowKeys(Set<String> createdKeys, List<String> payoutKeys, List<String> accountIds) {
+    static void collectRowKeys(
+            LogChunk chunk, Set<String> createdKeys, List<String> payoutKeys, List<String> accountIds) {
         Consumer<String> addPayoutKey = key -> {
             if (!createdKeys.contains(key)) {
                 payoutKeys.add(key);
             }
         };
-        for (LogRecord record : records) {
+        for (LogRecord record : parseRecords(chunk)) {
             switch (record.getKindCase()) {
                 case PAYOUT -> {
                     createdKeys.add(record.getPayout().getIdempotencyKey());

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
-import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class PayoutUpdater {
         }
         Account account = tables.accounts.findForUpdate(evidence.getAccountId());
         if (account == null) {
-            account = tables.accounts.add(evidence.getAccountId(), new Account(StoredAccount.getDefaultInstance()));
+            account = tables.accounts.add(evidence.getAccountId(), new Account());
         }
         payout.setCommitEpoch(stamp.epoch())
                 .setCommitPosition(stamp.position())

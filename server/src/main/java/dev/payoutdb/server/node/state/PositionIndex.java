@@ -7,6 +7,7 @@ import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The keys of all payout and recovered-body records, in log order. A gap ledger is a range of this index. Entries are
@@ -15,15 +16,13 @@ import java.util.List;
 final class PositionIndex implements WriteBackTable {
     private static final int PAGE_ENTRY_COUNT = 128;
 
-    private final PositionTable<PositionIndexPage> pages;
+    /** Encoded at once, so that the keys do not outlive their records. */
+    private final PositionTable<byte[]> pages;
+
     private final PositionIndexPage.Builder openPage = PositionIndexPage.newBuilder();
 
     PositionIndex(KeyValueStore store, char prefix) {
-        pages = new PositionTable<>(
-                store,
-                prefix,
-                PositionIndexPage::toByteArray,
-                bytes -> Protos.parse(PositionIndexPage.parser(), bytes));
+        pages = new PositionTable<>(store, prefix, Function.identity(), Function.identity());
     }
 
     void append(long position, String idempotencyKey) {
@@ -36,7 +35,9 @@ final class PositionIndex implements WriteBackTable {
     /** Returns the next entries of {@code (afterPosition, endPosition]}: at most {@code limit}, and none only at the end. */
     List<IndexEntry> scan(long afterPosition, long endPosition, int limit) {
         Collection<PositionIndexPage> closedPages =
-                pages.scan(afterPosition, limit / PAGE_ENTRY_COUNT + 1).values();
+                pages.scan(afterPosition, limit / PAGE_ENTRY_COUNT + 1).values().stream()
+                        .map(page -> Protos.parse(PositionIndexPage.parser(), page))
+                        .toList();
         List<IndexEntry> entries = new ArrayList<>();
         for (PositionIndexPage page : closedPages.isEmpty() ? List.of(openPage.build()) : closedPages) {
             for (int index = 0; index < page.getPositionsCount() && entries.size() < limit; index++) {
@@ -51,7 +52,9 @@ final class PositionIndex implements WriteBackTable {
 
     private void closePage() {
         if (openPage.getPositionsCount() > 0) {
-            pages.put(openPage.getPositions(openPage.getPositionsCount() - 1), openPage.build());
+            pages.put(
+                    openPage.getPositions(openPage.getPositionsCount() - 1),
+                    openPage.build().toByteArray());
             openPage.clear();
         }
     }

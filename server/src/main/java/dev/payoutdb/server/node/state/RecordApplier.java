@@ -114,8 +114,8 @@ final class RecordApplier {
 
     /** The primary appends a claim or a payout only for a key that has none, so neither is looked up here. */
     private void applyClaim(KeyClaim claim, RecordStamp stamp) {
-        state.tables.claims.add(claim.getIdempotencyKey(), claim.getAccountId());
-        state.tables.claims.pack(claim.getIdempotencyKey());
+        state.tables.claims.addPacked(claim.getIdempotencyKey(), claim.getAccountId());
+
         for (StateListener listener : state.getListeners()) {
             listener.onClaimAdded(claim.getIdempotencyKey(), stamp.position());
         }

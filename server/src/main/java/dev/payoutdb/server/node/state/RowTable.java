@@ -102,8 +102,8 @@ final class RowTable<M, I> implements WriteBackTable {
 
     /** The event loop reads the rest of a larger load itself. */
     private static final int MAX_LOAD_BYTES = 2 << 20;
-    /** The heap that a packed row takes beside its bytes: its index slots and the spare capacity. */
-    private static final int PACKED_ROW_OVERHEAD_BYTES = 80;
+    /** The heap that a packed row takes beside its bytes: its header and its index slots. */
+    private static final int PACKED_ROW_OVERHEAD_BYTES = 48;
 
     private final KeyValueStore store;
     private final char prefix;
@@ -119,7 +119,6 @@ final class RowTable<M, I> implements WriteBackTable {
     private PackedRows frozenPacked = new PackedRows();
 
     private long dirtyBytes;
-    private long missCount;
 
     RowTable(KeyValueStore store, char prefix, Codec<M, I> codec) {
         this.store = store;
@@ -141,28 +140,22 @@ final class RowTable<M, I> implements WriteBackTable {
     /** Returns a row that has no mutable form. */
     @Nullable
     I findClean(String key) {
-        byte[] encodedKey = encodeKey(key);
-        I row = decodeRow(packed.get(encodedKey));
-        if (row == null) {
-            row = frozen.get(key);
-        }
-        if (row == null) {
-            row = decodeRow(frozenPacked.get(encodedKey));
-        }
-        if (row != null) {
-            return row;
-        }
         Slot<I> slot = readAhead.get(key);
         if (slot != null && slot.isLoaded) {
             return slot.row;
         }
-        missCount++;
-        return decodeRow(store.get(encodedKey));
-    }
+        I row = decodeRow(packed.get(key));
+        if (row == null) {
+            row = frozen.get(key);
+        }
+        if (row == null) {
+            row = decodeRow(frozenPacked.get(key));
+        }
+        if (row != null) {
+            return row;
+        }
 
-    /** Returns how often the event loop has had to read the store. */
-    long getMissCount() {
-        return missCount;
+        return decodeRow(store.get(encodeKey(key)));
     }
 
     private @Nullable I decodeRow(byte @Nullable [] encoded) {
@@ -183,7 +176,7 @@ final class RowTable<M, I> implements WriteBackTable {
     /** Adds a row that has no mutable form yet, and returns it. */
     M add(String key, M row) {
         dirty.put(key, row);
-        readAhead.remove(key);
+        removeReadAhead(key);
         dirtyBytes += codec.weigher().applyAsInt(row);
         return row;
     }
@@ -192,25 +185,31 @@ final class RowTable<M, I> implements WriteBackTable {
     void pack(String key) {
         M row = dirty.remove(key);
         if (row != null) {
-            byte[] encodedKey = encodeKey(key);
-            byte[] encoded = codec.encoder().apply(codec.freezer().apply(row));
-            packed.put(encodedKey, encoded);
-            dirtyBytes += PACKED_ROW_OVERHEAD_BYTES
-                    + encodedKey.length
-                    + encoded.length
-                    - codec.weigher().applyAsInt(row);
+            dirtyBytes -= codec.weigher().applyAsInt(row);
+            packRow(key, codec.freezer().apply(row));
+        }
+    }
+
+    /** Adds a row that has no mutable form, and is unlikely to change. */
+    void addPacked(String key, I row) {
+        removeReadAhead(key);
+        packRow(key, row);
+    }
+
+    private void packRow(String key, I row) {
+        byte[] encoded = codec.encoder().apply(row);
+        packed.put(key, encoded);
+        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + key.length() + encoded.length;
+    }
+
+    private void removeReadAhead(String key) {
+        if (!readAhead.isEmpty()) {
+            readAhead.remove(key);
         }
     }
 
     private boolean isInMemory(String key) {
-        if (dirty.containsKey(key) || frozen.containsKey(key)) {
-            return true;
-        }
-        if (packed.isEmpty() && frozenPacked.isEmpty()) {
-            return false;
-        }
-        byte[] encodedKey = encodeKey(key);
-        return packed.contains(encodedKey) || frozenPacked.contains(encodedKey);
+        return dirty.containsKey(key) || packed.contains(key) || frozen.containsKey(key) || frozenPacked.contains(key);
     }
 
     /** Prepares a read of those of {@code keys} that are not in memory, or of none if a sample has no such key. */
@@ -254,9 +253,10 @@ final class RowTable<M, I> implements WriteBackTable {
             }
         };
         store.scan(startKey, endKey, limit).forEach(row -> collector.accept(row.key()));
-        frozenPacked.forEachKey(collector);
-        packed.forEachKey(collector);
-        Iterables.concat(frozen.keySet(), dirty.keySet()).forEach(key -> collector.accept(encodeKey(key)));
+        Consumer<String> encoder = key -> collector.accept(encodeKey(key));
+        frozenPacked.forEachKey(encoder);
+        packed.forEachKey(encoder);
+        Iterables.concat(frozen.keySet(), dirty.keySet()).forEach(encoder);
         return keys.stream()
                 .map(key -> new String(key, 1, key.length - 1, StandardCharsets.UTF_8))
                 .toList();
@@ -277,9 +277,7 @@ final class RowTable<M, I> implements WriteBackTable {
         Map<String, I> generation = HashMap.newHashMap(dirty.size());
         dirty.forEach((key, row) -> generation.put(key, codec.freezer().apply(row)));
         PackedRows packedGeneration = packed;
-        if (!packedGeneration.isEmpty()) {
-            dirty.keySet().forEach(key -> packedGeneration.remove(encodeKey(key)));
-        }
+        dirty.keySet().forEach(key -> packedGeneration.put(key, null));
         dirty = new HashMap<>();
         packed = frozenPacked;
         packed.clear();
@@ -287,7 +285,8 @@ final class RowTable<M, I> implements WriteBackTable {
         frozenPacked = packedGeneration;
         dirtyBytes = 0;
         // The memtable resumes each insertion from the previous one, so sorted keys avoid most of its cache misses.
-        return Iterables.concat(packedGeneration::iterateInKeyOrder, () -> iterateInKeyOrder(generation));
+        return Iterables.concat(
+                () -> packedGeneration.iterateInKeyOrder((byte) prefix), () -> iterateInKeyOrder(generation));
     }
 
     private Iterator<Mutation> iterateInKeyOrder(Map<String, I> generation) {

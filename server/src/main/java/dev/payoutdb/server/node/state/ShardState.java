@@ -204,8 +204,8 @@ public final class ShardState implements StateView {
 
     @Override
     public @Nullable StoredAccount findAccount(String accountId) {
-        StoredAccount row = reloading ? null : tables.accounts.find(accountId);
-        return row == null ? null : ledgers.ranges.raiseVersion(row);
+        byte[] row = reloading ? null : tables.accounts.find(accountId);
+        return row == null ? null : ledgers.ranges.raiseVersion(Protos.parse(StoredAccount.parser(), row));
     }
 
     @Override

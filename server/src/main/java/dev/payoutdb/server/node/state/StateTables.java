@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.StateHeader;
-import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredOperatorAction;
@@ -42,7 +41,7 @@ final class StateTables {
     private static final int CLAIM_BYTES = 150;
     private static final int PAYOUT_BYTES = 600;
 
-    final RowTable<Account, StoredAccount> accounts;
+    final RowTable<Account, byte[]> accounts;
     final RowTable<String, String> claims;
     final RowTable<StoredPayout.Builder, StoredPayout> payouts;
     final PositionIndex positions;
@@ -77,10 +76,10 @@ final class StateTables {
                 store,
                 ACCOUNT_PREFIX,
                 new RowTable.Codec<>(
-                        Account::toStored,
-                        Account::new,
-                        StoredAccount::toByteArray,
-                        bytes -> Protos.parse(StoredAccount.parser(), bytes),
+                        Account::encodeRow,
+                        Account::decodeRow,
+                        Function.identity(),
+                        Function.identity(),
                         _ -> ACCOUNT_BYTES));
         batches = new PositionTable<>(
                 store, 'b', StoredBatch::toByteArray, bytes -> Protos.parse(StoredBatch.parser(), bytes));

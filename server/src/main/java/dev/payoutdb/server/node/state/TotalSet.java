@@ -2,10 +2,16 @@ package dev.payoutdb.server.node.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Utf8;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Total;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +23,7 @@ final class TotalSet {
 
     /** One group, in a linked list: most sets have one or two. */
     private static final class Group {
-        final String currency;
+        String currency;
         PayoutState state;
         GapStatus gapStatus;
         long count;
@@ -35,9 +41,12 @@ final class TotalSet {
         }
     }
 
-    private static final Comparator<Total> ORDER = Comparator.comparing(Total::getCurrency)
-            .thenComparing(Total::getState)
-            .thenComparing(Total::getGapStatus);
+    private static final Comparator<Group> ORDER = Comparator.<Group, String>comparing(group -> group.currency)
+            .thenComparing(group -> group.state)
+            .thenComparing(group -> group.gapStatus);
+
+    /** Bounds an encoded {@link Total} with its tag and its length, other than its currency's characters. */
+    private static final int MAX_SCALAR_BYTES = 48;
 
     private @Nullable Group first;
 
@@ -99,21 +108,82 @@ final class TotalSet {
     }
 
     /** Returns the groups that are not empty, in an order that is the same on every node. */
-    List<Total> toTotals() {
-        List<Total> totals = new ArrayList<>(2);
+    private List<Group> listGroups() {
+        if (first != null && first.next == null && first.count > 0) {
+            return List.of(first);
+        }
+        List<Group> groups = new ArrayList<>(2);
         for (Group group = first; group != null; group = group.next) {
             if (group.count > 0) {
-                totals.add(Total.newBuilder()
-                        .setCurrency(group.currency)
-                        .setState(group.state)
-                        .setGapStatus(group.gapStatus)
-                        .setCount(group.count)
-                        .setAmountLow(group.amountLow)
-                        .setAmountHigh(group.amountHigh)
-                        .build());
+                groups.add(group);
             }
         }
-        totals.sort(ORDER);
+        groups.sort(ORDER);
+        return groups;
+    }
+
+    int getMaxEncodedBytes() {
+        int byteCount = 0;
+        for (Group group = first; group != null; group = group.next) {
+            byteCount += MAX_SCALAR_BYTES + Utf8.encodedLength(group.currency);
+        }
+        return byteCount;
+    }
+
+    /** Writes {@link #toTotals} as the repeated field {@code fieldNumber}, without building the messages. */
+    void writeTotals(int fieldNumber, CodedOutputStream output) throws IOException {
+        for (Group group : listGroups()) {
+            // The fields after the currency are varints with consecutive numbers.
+            long[] values = {
+                group.state.getNumber(), group.gapStatus.getNumber(), group.count, group.amountLow, group.amountHigh
+            };
+            byte[] currency = group.currency.getBytes(StandardCharsets.UTF_8);
+            int byteCount = CodedOutputStream.computeByteArraySize(Total.CURRENCY_FIELD_NUMBER, currency);
+            for (long value : values) {
+                byteCount += value == 0 ? 0 : CodedOutputStream.computeUInt64Size(Total.STATE_FIELD_NUMBER, value);
+            }
+            output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(byteCount);
+            output.writeByteArray(Total.CURRENCY_FIELD_NUMBER, currency);
+            for (int index = 0; index < values.length; index++) {
+                if (values[index] != 0) {
+                    output.writeUInt64(Total.STATE_FIELD_NUMBER + index, values[index]);
+                }
+            }
+        }
+    }
+
+    /** Adds the group of one length-delimited {@link Total}, without building the message. */
+    void readTotal(CodedInputStream input) throws IOException {
+        Group group = new Group("", PayoutState.PAYOUT_STATE_UNSPECIFIED, GapStatus.GAP_STATUS_UNSPECIFIED, first);
+        first = group;
+        int outerLimit = input.pushLimit(input.readUInt32());
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Total.CURRENCY_FIELD_NUMBER -> group.currency = input.readString();
+                case Total.STATE_FIELD_NUMBER -> group.state = PayoutState.forNumber(input.readEnum());
+                case Total.GAP_STATUS_FIELD_NUMBER -> group.gapStatus = GapStatus.forNumber(input.readEnum());
+                case Total.COUNT_FIELD_NUMBER -> group.count = input.readUInt64();
+                case Total.AMOUNT_LOW_FIELD_NUMBER -> group.amountLow = input.readUInt64();
+                case Total.AMOUNT_HIGH_FIELD_NUMBER -> group.amountHigh = input.readUInt64();
+                default -> throw new IOException("Unknown tag=" + tag);
+            }
+        }
+        input.popLimit(outerLimit);
+    }
+
+    List<Total> toTotals() {
+        List<Total> totals = new ArrayList<>(2);
+        for (Group group : listGroups()) {
+            totals.add(Total.newBuilder()
+                    .setCurrency(group.currency)
+                    .setState(group.state)
+                    .setGapStatus(group.gapStatus)
+                    .setCount(group.count)
+                    .setAmountLow(group.amountLow)
+                    .setAmountHigh(group.amountHigh)
+                    .build());
+        }
         return totals;
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,9 +34,13 @@ class RowTableTest {
             table.add("added", "first");
             writeGeneration(table, store);
 
+            // A read from the store would return these.
+            store.write(Stream.of("unchanged", "absent")
+                    .map(key -> new Mutation(RowTable.encodeKey('c', key), new byte[1]))
+                    .toList());
             assertThat(table.find("unchanged")).isEqualTo("same");
             assertThat(table.find("absent")).isNull();
-            assertThat(table.getMissCount()).isZero();
+
             assertThat(table.find("changed")).isEqualTo("new");
             assertThat(table.find("added")).isEqualTo("first");
         }
@@ -52,8 +57,14 @@ class RowTableTest {
                 String key = "kë" + random.nextInt(300);
                 if (random.nextBoolean()) {
                     table.pack(key);
+                } else if (table.findDirty(key) == null && random.nextBoolean()) {
+                    table.addPacked(key, "packed-" + step);
+                    expectedRows.put(key, "packed-" + step);
                 } else if (table.findDirty(key) == null) {
-                    expectedRows.put(key, table.add(key, step + "-".repeat(random.nextInt(200))));
+                    expectedRows.put(
+                            key,
+                            table.add(
+                                    key, step + "-".repeat(random.nextInt(random.nextInt(200) == 0 ? 100_000 : 200))));
                 }
                 if (random.nextInt(400) == 0) {
                     store.write(unwritten);

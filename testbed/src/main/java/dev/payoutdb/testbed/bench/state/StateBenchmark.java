@@ -32,23 +32,27 @@ public record StateBenchmark(long payoutCount, int accountCount, boolean hasRand
                 "benchmark", List.of("witnesses"), List.of(), false, Map.of(Setting.STATE_WRITE_INTERVAL_MS, 0L));
         SyntheticLog log = new SyntheticLog(Protos.createPoint(1, 0), accountCount, hasRandomKeys);
         Map<String, Double> figures = new LinkedHashMap<>();
-        long blockCount = Math.ceilDiv(payoutCount, SyntheticLog.BLOCK_PAYOUT_COUNT);long storedCount;
+        long blockCount = Math.ceilDiv(payoutCount, SyntheticLog.BLOCK_PAYOUT_COUNT);
+        long storedCount;
         try (OfflineStore store = new OfflineStore(directory, topology)) {
             store.openState();
             // The first half compiles the code, and creates the accounts.
             applyBlocks(store, log, 0, blockCount / 2);
             measureApplication(store, log, blockCount / 2, blockCount, figures);
-            measureGaps(store, log, blockCount, figures); store.writeState();
-storedCount = store.readState(state -> state.getHeader().getPayoutCount());
-figures.put("recent_lookup_us", measureLookups(store, log, Math.max(0, storedCount - accountCount), storedCount));
+            measureGaps(store, log, blockCount, figures);
+            store.writeState();
+            storedCount = store.readState(state -> state.getHeader().getPayoutCount());
+            figures.put(
+                    "recent_lookup_us",
+                    measureLookups(store, log, Math.max(0, storedCount - accountCount), storedCount));
         }
         long startNanos = System.nanoTime();
         try (OfflineStore store = new OfflineStore(directory, topology)) {
             store.openState();
             figures.put("open_ms", (System.nanoTime() - startNanos) / 1e6);
             figures.put("uncached_lookup_us", measureLookups(store, log, 0, storedCount));
-figures.put("absent_lookup_us", measureLookups(store, log, storedCount, storedCount + lookupCount));
-figures.put(
+            figures.put("absent_lookup_us", measureLookups(store, log, storedCount, storedCount + lookupCount));
+            figures.put(
                     "disk_bytes_per_payout", (double) sumFileSizes(OfflineStore.getStatePath(directory)) / storedCount);
         }
         return figures;
@@ -97,15 +101,20 @@ figures.put(
 
     /** Returns the CPU microseconds to read the claim and the payout of a random key of the range. It checks every answer. */
     private double measureLookups(OfflineStore store, SyntheticLog log, long firstIndex, long endIndex) {
-List<String> keys = new SplittableRandom(firstIndex).longs(lookupCount, firstIndex, endIndex).mapToObj(log::formatKey).toList();
-long expectedCount = firstIndex < store.readState(state -> state.getHeader().getPayoutCount()) ? lookupCount : 0;
-long loopNanos = store.getLoopCpuNanos();
-long foundCount = store.readState(state -> keys.stream().filter(key -> hasPaidPayout(state, key)).count());
-checkState(foundCount == expectedCount, "The lookups found %s payouts, expected %s", foundCount, expectedCount);
-return (store.getLoopCpuNanos() - loopNanos) / 1e3 / lookupCount;
-}
+        List<String> keys = new SplittableRandom(firstIndex)
+                .longs(lookupCount, firstIndex, endIndex)
+                .mapToObj(log::formatKey)
+                .toList();
+        long expectedCount =
+                firstIndex < store.readState(state -> state.getHeader().getPayoutCount()) ? lookupCount : 0;
+        long loopNanos = store.getLoopCpuNanos();
+        long foundCount = store.readState(
+                state -> keys.stream().filter(key -> hasPaidPayout(state, key)).count());
+        checkState(foundCount == expectedCount, "The lookups found %s payouts, expected %s", foundCount, expectedCount);
+        return (store.getLoopCpuNanos() - loopNanos) / 1e3 / lookupCount;
+    }
 
-private static boolean hasPaidPayout(ShardState state, String key) {
+    private static boolean hasPaidPayout(ShardState state, String key) {
         String accountId = state.findClaim(key);
         StoredPayout payout = state.findPayout(key);
         checkState(
