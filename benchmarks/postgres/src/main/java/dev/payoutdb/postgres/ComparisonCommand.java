@@ -71,7 +71,8 @@ public final class ComparisonCommand implements Callable<Integer> {
 
     @Option(
             names = "--group-ms",
-            description = "PostgreSQL's service commits the single payouts of each such interval together. 0 commits each alone.")
+            description =
+                    "PostgreSQL's service commits the single payouts of each such interval together. 0 commits each alone.")
     int groupIntervalMs = 3;
 
     @Option(names = "--gap", description = "Payouts that are acknowledged between the stall and the primary's death.")

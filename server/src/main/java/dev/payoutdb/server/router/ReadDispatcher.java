@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * within a few round trips, and its reads are hedged on another node.
  */
 final class ReadDispatcher {
-    private static final int MAX_PENDING_COUNT = 50_000;
+
     private static final int MAX_BATCH_SIZE = 500;
     private static final long SWEEP_INTERVAL_MS = 5;
     /** Added to twice the round trip, after which an unacknowledged message is hedged. */
@@ -113,12 +113,8 @@ final class ReadDispatcher {
         }
         long nowMs = loop.monotonicMillis();
         read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
-        if (++pendingCount > MAX_PENDING_COUNT) {
-            read.lastRefusal = ReadResult.Status.OVERLOADED;
-            refuseRead(read);
-        } else {
-            routeRead(read, nowMs);
-        }
+        pendingCount++;
+        routeRead(read, nowMs);
     }
 
     /** Starts the next attempt of {@code read}. If there is none, and none is open, refuses it. */
@@ -323,7 +319,7 @@ final class ReadDispatcher {
             futureTokens.refineRefusal(read.shard, read.tokenPoints, error, refined -> failRead(read, refined));
             return;
         }
-        if (error.code() != ErrorCode.OVERLOADED || pendingCount > MAX_PENDING_COUNT) {
+        if (error.code() != ErrorCode.OVERLOADED) {
             failRead(read, error);
             return;
         }

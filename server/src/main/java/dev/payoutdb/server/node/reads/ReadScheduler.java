@@ -32,6 +32,9 @@ final class ReadScheduler {
     private static final int MAX_QUEUED_COUNT = 20_000;
     private static final int MAX_WAITING_COUNT = 10_000;
     private static final long WAIT_CHECK_INTERVAL_MS = 25;
+    /** Other threads cost more CPU time than the loop, so they read rows only while the queue is this long. */
+    private static final long READ_AHEAD_DELAY_MS = 3;
+
     /** The queue may absorb a burst up to this delay. */
     private static final long BURST_DELAY_MS = 250;
     /** A queue that has not been empty for {@link #STANDING_AFTER_MS} is an overload, and is kept this short. */
@@ -91,7 +94,7 @@ final class ReadScheduler {
         if (isOverloaded(nowNanos)) {
             reads.forEach(this::refuseAsOverloaded);
             replies.flush();
-        } else if (readAhead.canStart(reads.size())) {
+        } else if (getQueueDelayMs(nowNanos) >= READ_AHEAD_DELAY_MS && readAhead.canStart(reads.size())) {
             readAhead.start(reads, this::enqueueReads);
             replies.flush();
         } else {
@@ -112,15 +115,19 @@ final class ReadScheduler {
         return environment.getSetting(Setting.PRIMARY_READ_SHARE_PERCENT);
     }
 
+    private long getQueueDelayMs(long nowNanos) {
+        return queue.isEmpty() ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - queue.getFirst().queuedAtNanos);
+    }
+
     private boolean isOverloaded(long nowNanos) {
-        PendingRead oldest = queue.peekFirst();
-        if (oldest == null) {
+        if (queue.isEmpty()) {
             lastEmptyNanos = nowNanos;
             return false;
         }
         boolean standing = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastEmptyNanos) > STANDING_AFTER_MS;
-        long delayMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - oldest.queuedAtNanos);
-        return queue.size() >= MAX_QUEUED_COUNT || delayMs > (standing ? STANDING_DELAY_MS : BURST_DELAY_MS);
+
+        return queue.size() >= MAX_QUEUED_COUNT
+                || getQueueDelayMs(nowNanos) > (standing ? STANDING_DELAY_MS : BURST_DELAY_MS);
     }
 
     /** Runs a slice that other work has delayed by {@code latenessNanos}. */
