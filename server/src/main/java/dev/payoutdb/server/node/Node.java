@@ -18,7 +18,7 @@ import dev.payoutdb.server.node.failover.FailureDetector;
 import dev.payoutdb.server.node.failover.PromotionPlan;
 import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
-import dev.payoutdb.server.node.reconciliation.SettledBatches;
+import dev.payoutdb.server.node.reconciliation.GapDigests;
 import dev.payoutdb.server.node.replication.LogServer;
 import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
@@ -60,7 +60,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final StateRepair stateRepair;
     private final ReadService reads;
     private final FailureDetector detector;
-    private final SettledBatches settledBatches;
+    private final GapDigests digests;
     private final StatusPublisher statusPublisher;
     private final WriteIntake writeIntake;
     private Scope roleScope;
@@ -103,8 +103,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         snapshotServer = new SnapshotServer(context, store);
         stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);
-        settledBatches = new SettledBatches(
-                context.getState(), () -> context.getReplayPoint().getPosition());
+        digests = new GapDigests(context, nodeScope);
         detector = new FailureDetector(context, nodeScope, this);
         writeIntake =
                 new WriteIntake(context, nodeScope, () -> getRole() == NodeStatus.Role.CANDIDATE, this::dispatchWrites);
@@ -112,7 +111,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     public void start() {
-        context.listen(nodeScope, settledBatches);
+
         new NodeLogRepair(context, nodeScope, logServer, snapshotLoader.getDiscardGuard(), this::stepDownUnlessFollower)
                 .start(this::startAsFollower);
     }
@@ -198,6 +197,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
         Follower follower = transitionTo(scope -> new Follower(context, scope, snapshotLoader, detector));
 
+        digests.discardDigests();
         follower.start();
         publishRole();
         return follower;
@@ -207,6 +207,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     public void startElection(Candidacy.Inputs inputs) {
         ownEpoch = inputs.shardRecord().getGrant().getEpoch();
         transitionTo(_ -> new NodeRole.Candidate(ownEpoch));
+        digests.requestDigests();
         new Candidacy(context, roleScope, inputs, this::becomePrimary, this::stepDown).start();
         publishRole();
     }
@@ -214,7 +215,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void becomePrimary(Leadership leadership) {
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
-        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, settledBatches));
+        Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, digests));
         primary.start(() -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
             publishRole();

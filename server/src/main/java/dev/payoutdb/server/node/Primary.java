@@ -6,7 +6,6 @@ import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Envelope;
-import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.NodeStatus;
@@ -35,8 +34,8 @@ import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.outbox.Outbox;
 import dev.payoutdb.server.node.reconciliation.BodyRecovery;
 import dev.payoutdb.server.node.reconciliation.ClaimScanServer;
+import dev.payoutdb.server.node.reconciliation.GapDigests;
 import dev.payoutdb.server.node.reconciliation.Reconciler;
-import dev.payoutdb.server.node.reconciliation.SettledBatches;
 import dev.payoutdb.server.node.replication.FollowerTracker;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
@@ -87,13 +86,12 @@ final class Primary implements NodeRole, WitnessRetention {
     private final PayRunHandler payRuns;
     private final OperatorActions actions;
 
-    Primary(ShardContext context, Scope scope, Leadership leadership, SettledBatches settledBatches) {
+    Primary(ShardContext context, Scope scope, Leadership leadership, GapDigests digests) {
 
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;
-        recovery = new Recovery(leadership.getEpoch(), context.getLog(), context.getState(), context::getMonotonicMs);
-        List.of(Phase.SEALING, Phase.COPYING_TAIL, Phase.APPLYING_TAIL).forEach(recovery::transitionTo);
+        recovery = leadership.recovery();
         state = context.getState();
         quorum = new WitnessQuorum(context, scope, leadership, this);
         commitLog = new CommitLog(context, scope, quorum, leadership.getEpoch());
@@ -120,7 +118,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 commitLog,
                 appender,
                 bodyRecovery,
-                settledBatches,
+                digests,
                 outbox::isPulling,
                 configuration::isCurrent);
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
@@ -131,15 +129,11 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     void start(Runnable onActive) {
+        if (!EpochStarts.skipsSealQuorum(leadership.epochStart())) {
+            GatewayFence.sendQueries(context, getEpoch());
+        }
         commitLog.start();
         outbox.acceptPulls();
-        EpochStart epochStart = leadership.epochStart();
-        if (!EpochStarts.skipsSealQuorum(epochStart)) {
-            GatewayFence.sendQueries(context, getEpoch());
-            if (epochStart.getReplayPosition() < quorum.getEpochStartPosition() - 1) {
-                reconciler.requestDigests(epochStart.getReplayPosition());
-            }
-        }
         commitLog.awaitEpochStart(() -> {
             recovery.transitionTo(Phase.CONFIGURING);
             configuration.start(() -> becomeActive(onActive));

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.commit;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.server.node.shard.Recovery;
 import java.util.Map;
 
 /**
@@ -10,10 +11,10 @@ import java.util.Map;
  *
  * @param shardRecord the coordinator's record, with this node's grant
  * @param sealedLogs the logs of the witnesses that answered the seal
- * @param sealedAtMs the monotonic time after which no older epoch could commit
+ * @param recovery the recovery that the primary continues
  */
 public record Leadership(
-        ShardRecord shardRecord, EpochStart epochStart, Map<String, LogSummary> sealedLogs, long sealedAtMs) {
+        ShardRecord shardRecord, EpochStart epochStart, Map<String, LogSummary> sealedLogs, Recovery recovery) {
     public long getEpoch() {
         return shardRecord.getGrant().getEpoch();
     }

@@ -158,6 +158,7 @@ public final class WitnessQuorum {
     }
 
     void appendChunk(LogChunk chunk) {
+        leadership.recovery().checkMayAppend();
         context.getLog().append(chunk);
         if (context.areRemoteBodiesEnabled()) {
             wholeRecordPosition = Protos.getLastPosition(chunk);

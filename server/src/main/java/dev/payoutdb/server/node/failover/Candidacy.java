@@ -19,6 +19,8 @@ import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.Leadership;
+import dev.payoutdb.server.node.shard.Recovery;
+import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
@@ -38,13 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
-    private static final long RESEND_INTERVAL_MS = 200;
-
-    /** The candidacy fails after this long without progress. */
-    private static final long STALL_TIMEOUT_MS = 4_000;
-
-    /** How long a forced failover waits for logs. */
-    private static final long FORCED_SURVEY_MS = 1_500;
 
     /**
      * What the failure detector knew.
@@ -66,6 +61,7 @@ public final class Candidacy {
     private final Scope scope;
     private final Inputs inputs;
     private final EpochGrant grant;
+    private final Recovery recovery;
     private final EpochStart.Builder epochStart;
     private final Consumer<Leadership> onPromoted;
     private final Runnable onFailed;
@@ -76,9 +72,6 @@ public final class Candidacy {
 
     private final Map<String, LogSummary> nodeLogs = new LinkedHashMap<>();
     private final List<SealTarget> sealTargets = new ArrayList<>();
-    private boolean epochTaken;
-    private boolean evidenceSelected;
-    private long sealedAtMs;
     private long progress;
     private long lastProgressAtMs;
 
@@ -90,6 +83,7 @@ public final class Candidacy {
         this.onPromoted = onPromoted;
         this.onFailed = onFailed;
         grant = inputs.shardRecord().getGrant();
+        recovery = new Recovery(grant.getEpoch(), context.getLog(), context.getState(), context::getMonotonicMs);
         epochStart = inputs.epochStart().toBuilder();
         gapCopy = new GapCopy(context, scope, this::recordProgress);
     }
@@ -98,7 +92,7 @@ public final class Candidacy {
         LOG.info("Starting a candidacy for epoch={}, cause={}", grant.getEpoch(), epochStart.getCause());
         recordProgress();
         context.getWitnesses(inputs.oldWitnessGroup()).forEach(this::awaitForwardedSeal);
-        scope.repeat(RESEND_INTERVAL_MS, this::resendRequests);
+        scope.repeat(Recovery.RESEND_INTERVAL_MS, this::resendRequests);
         if (!isForced()) {
             gapCopy.catchUp(CopyPlan.createCatchUp(context, inputs.survey(), inputs.oldForcedEpoch()));
         }
@@ -114,9 +108,9 @@ public final class Candidacy {
     }
 
     private void resendRequests() {
-        if (context.getMonotonicMs() - lastProgressAtMs > STALL_TIMEOUT_MS) {
-            failCandidacy("no progress for " + STALL_TIMEOUT_MS + " ms");
-        } else if (epochTaken) {
+        if (context.getMonotonicMs() - lastProgressAtMs > Recovery.STALL_TIMEOUT_MS) {
+            failCandidacy("no progress for " + Recovery.STALL_TIMEOUT_MS + " ms");
+        } else if (recovery.hasReached(Phase.SEALING)) {
             sendSeals();
         } else {
             takeEpoch();
@@ -150,7 +144,7 @@ public final class Candidacy {
             scope.request(
                     coordinator,
                     context.createMessage().setCoordinatorRequest(request),
-                    STALL_TIMEOUT_MS,
+                    Recovery.STALL_TIMEOUT_MS,
                     reply -> receiveGrant(reply.getCoordinatorReply()
                             .getShardsOrDefault(context.shard(), ShardRecord.getDefaultInstance())
                             .getGrant()),
@@ -159,19 +153,19 @@ public final class Candidacy {
     }
 
     private void receiveGrant(EpochGrant stored) {
-        if (epochTaken) {
+        if (recovery.hasReached(Phase.SEALING)) {
             return;
         }
         if (!stored.equals(grant)) {
             failCandidacy("node=%s has taken epoch=%d".formatted(stored.getNode(), stored.getEpoch()));
             return;
         }
-        epochTaken = true;
+        recovery.transitionTo(Phase.SEALING);
         epochStart.getTimelineBuilder().setEpochTakenAtMs(context.getWallClockMs());
         recordProgress();
         sendSeals();
         if (isForced()) {
-            scope.schedule(FORCED_SURVEY_MS, this::selectReachableLog);
+            scope.schedule(Recovery.FORCED_SURVEY_MS, this::selectReachableLog);
         }
     }
 
@@ -190,16 +184,16 @@ public final class Candidacy {
             scope.request(
                     witness,
                     context.createMessage().setSeal(seal),
-                    STALL_TIMEOUT_MS,
+                    Recovery.STALL_TIMEOUT_MS,
                     reply -> receiveSealed(witness, reply.getWitnessStatus()),
                     () -> {});
         }
-        if (isForced() && !evidenceSelected) {
+        if (isForced() && !recovery.hasReached(Phase.COPYING_TAIL)) {
             for (String node : context.getPeerNodes()) {
                 scope.request(
                         node,
                         context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance()),
-                        FORCED_SURVEY_MS,
+                        Recovery.FORCED_SURVEY_MS,
                         reply -> nodeLogs.put(node, reply.getLogSummary()),
                         () -> {});
             }
@@ -218,7 +212,9 @@ public final class Candidacy {
         long forcedEpoch = inputs.oldForcedEpoch();
         if (status.getForcedEpoch() > forcedEpoch) {
             failCandidacy("witness=%s knows forced_epoch=%d".formatted(witness, status.getForcedEpoch()));
-        } else if (!evidenceSelected && !isForced() && SealQuorum.isSufficient(sealed.values(), forcedEpoch)) {
+        } else if (!recovery.hasReached(Phase.COPYING_TAIL)
+                && !isForced()
+                && SealQuorum.isSufficient(sealed.values(), forcedEpoch)) {
             LogSummary selected = SealQuorum.selectEvidence(sealed.values(), forcedEpoch);
             // The third witness may have trimmed less than the first two.
             if (sealed.size() == SealQuorum.WITNESS_COUNT || LogSummaries.contains(selected, context.getCommitted())) {
@@ -252,8 +248,7 @@ public final class Candidacy {
     }
 
     private void copyGap(LogSummary selected, List<CopyPlan.Source> sources) {
-        evidenceSelected = true;
-        sealedAtMs = context.getMonotonicMs();
+        recovery.transitionTo(Phase.COPYING_TAIL);
         epochStart.getTimelineBuilder().setSealedAtMs(context.getWallClockMs());
         recordProgress();
         if (!LogSummaries.contains(selected, context.getCommitted())) {
@@ -314,7 +309,8 @@ public final class Candidacy {
         Map<String, LogSummary> sealedLogs = new TreeMap<>();
         sealed.forEach((witness, status) -> sealedLogs.put(witness, status.getLog()));
         scope.close();
-        onPromoted.accept(new Leadership(inputs.shardRecord(), epochStart.build(), sealedLogs, sealedAtMs));
+        recovery.transitionTo(Phase.APPLYING_TAIL);
+        onPromoted.accept(new Leadership(inputs.shardRecord(), epochStart.build(), sealedLogs, recovery));
     }
 
     private void failCandidacy(String reason) {

@@ -63,7 +63,7 @@ public final class Reconciler implements StateListener {
             CommitLog commitLog,
             PayoutAppender appender,
             BodyRecovery bodyRecovery,
-            SettledBatches settledBatches,
+            GapDigests digests,
             Predicate<String> isGatewayPulling,
             BooleanSupplier isConfigurationCurrent) {
         this.context = context;
@@ -75,7 +75,7 @@ public final class Reconciler implements StateListener {
         ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
         restoreDetector = new RestoreDetector(state, commitLog);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
-        stores = new StoreCrossCheck(context, scope, reader, verifier, settledBatches, isGatewayPulling);
+        stores = new StoreCrossCheck(context, scope, reader, verifier, digests, isGatewayPulling);
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
                 new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
@@ -95,11 +95,6 @@ public final class Reconciler implements StateListener {
                 () -> state.getLedgers().areAllReconciled());
         forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, scans);
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
-    }
-
-    /** Requests what the cross-check of the gap after {@code replayPosition} needs, while that gap is still being applied. */
-    public void requestDigests(long replayPosition) {
-        stores.requestDigests(replayPosition);
     }
 
     /**

@@ -19,35 +19,25 @@ import java.util.function.LongSupplier;
  * a catch-up applies those batches, so a follower that replicates normally computes none. A restart or a reload loses them, and
  * the cross-check then compares every receipt.
  */
-public final class SettledBatches implements StateListener {
+final class SettledBatches implements StateListener {
     private static final long UNLIMITED = Long.MAX_VALUE;
 
     /** {@code digest} is empty if the batch has no receipt. */
     record SettledBatch(String gateway, OptionalLong digest) {}
 
     private final ShardState state;
-    private final LongSupplier replayPosition;
+    private final LongSupplier floorPosition;
     private final NavigableMap<Long, SettledBatch> batchesByPosition = new TreeMap<>();
 
     /** Every closed batch after this position is in {@link #batchesByPosition}. */
     private long coveredAfterPosition;
 
-    private long retainedAfterPosition = UNLIMITED;
-
-    public SettledBatches(ShardState state, LongSupplier replayPosition) {
+    /** {@code floorPosition} supplies the position up to which no batch is needed. */
+    SettledBatches(ShardState state, LongSupplier floorPosition) {
         this.state = state;
-        this.replayPosition = replayPosition;
+        this.floorPosition = floorPosition;
         coveredAfterPosition =
                 state.isReloading() ? UNLIMITED : state.getApplied().getPosition();
-    }
-
-    /** Keeps the batches after {@code position} until {@link #endRetention}, although the epoch start moves the replay point. */
-    void retainAfter(long position) {
-        retainedAfterPosition = position;
-    }
-
-    void endRetention() {
-        retainedAfterPosition = UNLIMITED;
     }
 
     /** Returns all closed batches after {@code position} by their positions, or nothing if one may be missing. */
@@ -59,7 +49,7 @@ public final class SettledBatches implements StateListener {
 
     @Override
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
-        if (outcome.getBatchPosition() <= getFloorPosition()
+        if (outcome.getBatchPosition() <= floorPosition.getAsLong()
                 || batchesByPosition.size() >= ReceiptDigest.MAX_BATCH_COUNT) {
             coveredAfterPosition = Math.max(coveredAfterPosition, outcome.getBatchPosition());
         } else {
@@ -85,7 +75,7 @@ public final class SettledBatches implements StateListener {
         if (coveredAfterPosition == UNLIMITED) {
             coveredAfterPosition = state.getApplied().getPosition();
         }
-        while (!batchesByPosition.isEmpty() && batchesByPosition.firstKey() <= getFloorPosition()) {
+        while (!batchesByPosition.isEmpty() && batchesByPosition.firstKey() <= floorPosition.getAsLong()) {
             coveredAfterPosition = Math.max(
                     coveredAfterPosition, batchesByPosition.pollFirstEntry().getKey());
         }
@@ -95,9 +85,5 @@ public final class SettledBatches implements StateListener {
     public void onReload() {
         batchesByPosition.clear();
         coveredAfterPosition = UNLIMITED;
-    }
-
-    private long getFloorPosition() {
-        return Math.min(retainedAfterPosition, replayPosition.getAsLong());
     }
 }

@@ -36,56 +36,28 @@ final class StoreCrossCheck {
     private final Scope scope;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
-    private final SettledBatches settledBatches;
+    private final GapDigests digests;
     private final Predicate<String> isGatewayPulling;
-    private final Map<String, ReceiptPage> digestPages = new HashMap<>();
-    private OptionalLong digestsAfterPosition = OptionalLong.empty();
-    private long digestsRequestedAtMs;
-    private Consumer<String> onDigestPage = _ -> {};
 
     StoreCrossCheck(
             ShardContext context,
             Scope scope,
             ReceiptReader reader,
             ReceiptVerifier verifier,
-            SettledBatches settledBatches,
+            GapDigests digests,
             Predicate<String> isGatewayPulling) {
         this.context = context;
         this.scope = scope;
         this.reader = reader;
         this.verifier = verifier;
-        this.settledBatches = settledBatches;
+        this.digests = digests;
         this.isGatewayPulling = isGatewayPulling;
-    }
-
-    /** Asks each gateway for the digests of its batches after {@code replayPosition}. That needs no applied state. */
-    void requestDigests(long replayPosition) {
-        digestsAfterPosition = OptionalLong.of(replayPosition);
-        digestsRequestedAtMs = context.getMonotonicMs();
-        settledBatches.retainAfter(replayPosition);
-        scope.onClose(settledBatches::endRetention);
-        ReceiptRead read = ReceiptRead.newBuilder()
-                .setStoredAfterPosition(replayPosition)
-                .setDigestsOnly(true)
-                .build();
-        for (String gateway : context.getProcessNames(ProcessKind.GATEWAY)) {
-            scope.request(
-                    gateway,
-                    context.createMessage().setReceiptRead(read),
-                    Recovery.STORE_TIMEOUT_MS,
-                    reply -> {
-                        digestPages.put(gateway, reply.getReceiptPage());
-                        onDigestPage.accept(gateway);
-                    },
-                    () -> {});
-        }
     }
 
     /** Checks the gaps of {@code ledgers}. {@code onFinished} learns, by gateway, whether its whole store was compared. */
     void checkGaps(List<Ledger> ledgers, GatewayFence.Result fence, Consumer<Map<String, Boolean>> onFinished) {
         Consumer<Map<String, Boolean>> finishCheck = results -> {
-            settledBatches.endRetention();
-            digestPages.clear();
+            digests.discardDigests();
             onFinished.accept(results);
         };
         OptionalLong afterPosition = ledgers.stream()
@@ -98,7 +70,7 @@ final class StoreCrossCheck {
             return;
         }
         Comparison comparison = new Comparison(ledgers, afterPosition.getAsLong(), fence, gateways, finishCheck);
-        onDigestPage = comparison::compareGateway;
+        digests.setPageListener(comparison::compareGateway);
         gateways.forEach(comparison::compareGateway);
     }
 
@@ -109,7 +81,7 @@ final class StoreCrossCheck {
         private final Consumer<Map<String, Boolean>> onFinished;
         private final boolean needsBodies;
 
-        /** False if batches may be missing from the log or from {@link SettledBatches}. */
+        /** False if batches may be missing from the log or from {@link GapDigests}. */
         private final boolean areDigestsUsable;
 
         /** By gateway that got a batch of the gap: the digests of those that the fence has not compared by key. */
@@ -130,9 +102,8 @@ final class StoreCrossCheck {
             gatewayCount = gateways.size();
             undecidedGateways = new HashSet<>(gateways);
             needsBodies = ledgers.stream().anyMatch(ledger -> ledger.countUnresolvedSettled() > 0);
-            Optional<NavigableMap<Long, SettledBatch>> batches = settledBatches.findAfter(afterPosition);
+            Optional<NavigableMap<Long, SettledBatch>> batches = digests.findSettledAfter(afterPosition);
             areDigestsUsable = batches.isPresent()
-                    && digestsAfterPosition.equals(OptionalLong.of(afterPosition))
                     && ledgers.stream().noneMatch(ledger -> ledger.isForced() || ledger.hasOpenAssumption());
             batches.ifPresent(found -> found.forEach(this::addExpectedDigest));
             context.getState()
@@ -143,9 +114,9 @@ final class StoreCrossCheck {
         }
 
         private void addExpectedDigest(long position, SettledBatch batch) {
-            List<BatchDigest> digests = expectedDigests.computeIfAbsent(batch.gateway(), _ -> new ArrayList<>());
+            List<BatchDigest> gatewayDigests = expectedDigests.computeIfAbsent(batch.gateway(), _ -> new ArrayList<>());
             if (batch.digest().isPresent() && !fence.matchedPositions().contains(position)) {
-                digests.add(BatchDigest.newBuilder()
+                gatewayDigests.add(BatchDigest.newBuilder()
                         .setBatchPosition(position)
                         .setDigest(batch.digest().getAsLong())
                         .build());
@@ -157,7 +128,7 @@ final class StoreCrossCheck {
                 return;
             }
             boolean hasBatches = expectedDigests.containsKey(gateway);
-            ReceiptPage page = digestPages.get(gateway);
+            ReceiptPage page = digests.findPage(gateway).orElse(null);
             if (!areDigestsUsable
                     || (needsBodies && hasBatches)
                     || fence.mismatchedGateways().contains(gateway)) {
@@ -178,7 +149,7 @@ final class StoreCrossCheck {
         private void awaitDigests(String gateway, boolean hasBatches) {
             boolean isAnswerExpected = hasBatches && isGatewayPulling.test(gateway);
             long shortTimeoutMs = hasBatches ? Recovery.SILENT_GATEWAY_TIMEOUT_MS : Recovery.UNUSED_GATEWAY_TIMEOUT_MS;
-            long remainingMs = digestsRequestedAtMs
+            long remainingMs = digests.getRequestedAtMs()
                     + (isAnswerExpected ? Recovery.STORE_TIMEOUT_MS : shortTimeoutMs)
                     - context.getMonotonicMs();
             if (remainingMs > 0) {
@@ -193,7 +164,8 @@ final class StoreCrossCheck {
 
         private boolean matchesExpectedDigests(String gateway, ReceiptPage page) {
             List<BatchDigest> actualDigests = new ArrayList<>(page.getBatchDigestsList());
-            actualDigests.removeIf(digest -> fence.matchedPositions().contains(digest.getBatchPosition()));
+            actualDigests.removeIf(digest -> digest.getBatchPosition() <= afterPosition
+                    || fence.matchedPositions().contains(digest.getBatchPosition()));
             return !page.getFailed()
                     && page.getNextCursor().isEmpty()
                     && actualDigests.equals(expectedDigests.getOrDefault(gateway, List.of()));
