@@ -136,7 +136,8 @@ class StateRepairTest extends Scenario {
         getWitness(Site.EAST).destroy();
         firstPrimary.crash();
         flipBit(firstPrimary, keys.get(1));
-        firstPrimary.damageStore(SimulatedKeyValueStore::damageRandomRow);
+        // A random row could be the header, without which no chunk counts as applied.
+        damagePayoutRow(firstPrimary, keys.getFirst());
         firstPrimary.verifyStore();
 
         firstPrimary.start();
