@@ -10,7 +10,7 @@ public enum Setting {
     CANDIDATE_BACKOFF_MS(1_000, 0, 3_600_000),
     /** A commit that takes longer is slow at any site. It must exceed each region's round trip to its second-nearest witness. */
     SLOW_COMMIT_MS(200, 1, 3_600_000),
-    /** How long a primary must be slow before a follower takes its role. 1.5 failure timeouts apply if they are longer. */
+    /** How long a primary must be slow before a follower takes its role. A failure timeout above its default multiplies it. */
     SLOW_PRIMARY_TIMEOUT_MS(4_200, 1, Integer.MAX_VALUE),
     /** How long a primary stays outside its shard's preferred site before it switches over. It doubles with each failed return. */
     RETURN_DELAY_MS(15_000, 0, 365L * 86_400_000),

@@ -149,11 +149,7 @@ public final class DegradationDetector {
     private void handleDiagnosis(Diagnosis diagnosis, PrimaryExamination examination, long nowMs) {
         boolean slow = diagnosis.kind() == Diagnosis.Kind.SLOW;
         // An observer's report already covers a timeout.
-        long holdMs = slow
-                ? Math.max(
-                        context.getSetting(Setting.SLOW_PRIMARY_TIMEOUT_MS),
-                        3 * context.getSetting(Setting.FAILURE_TIMEOUT_MS) / 2)
-                : 0;
+        long holdMs = slow ? computeSlowTimeoutMs() : 0;
         Degradation.Builder report = findBlockers(diagnosis, examination);
         if (!report.getShardBlocker().isEmpty() || !report.getFollowerBlocker().isEmpty()) {
             state.blockedAtMs = nowMs;
@@ -170,6 +166,16 @@ public final class DegradationDetector {
             state.reportedAtMs = nowMs;
             status = report.build();
         }
+    }
+
+    /** An operator who raises the failure timeout expects long pauses, so this timeout grows in proportion. */
+    private long computeSlowTimeoutMs() {
+        long timeoutMs = context.getSetting(Setting.SLOW_PRIMARY_TIMEOUT_MS);
+        return Math.max(
+                timeoutMs,
+                timeoutMs
+                        * context.getSetting(Setting.FAILURE_TIMEOUT_MS)
+                        / Setting.FAILURE_TIMEOUT_MS.getDefaultValue());
     }
 
     /** The backoff does not prolong an outage, because the quarantine alone limits the moves then. */

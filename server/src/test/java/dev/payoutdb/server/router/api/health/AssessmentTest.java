@@ -209,6 +209,35 @@ class AssessmentTest {
         assertThat(progress.observeShards(createShards(), 9 * timeoutMs)).isEmpty();
     }
 
+    @Test
+    void namesWhoCannotConnectOnlyWhileThePeerRuns() {
+        addCondition("replica", "link_cut", "witness-west");
+        addCondition("standby", "link_cut", "witness-west");
+        assertThat(listConditions()).containsExactly("WARNING link_cut witness-west");
+        assertThat(getFirstCondition().getMessage()).isEqualTo("It runs, but replica, standby cannot connect to it.");
+
+        reports.remove("witness-west");
+        assertThat(listConditions()).containsExactly("WARNING process_unreachable witness-west");
+    }
+
+    @Test
+    void saysWhyADegradedPrimaryKeepsItsRole() {
+        for (String follower : List.of("replica", "standby")) {
+            nodes.get(follower)
+                    .getDegradationBuilder()
+                    .setFinding("It is slow.")
+                    .setFollowerBlocker("is quarantined");
+        }
+        assertThat(listConditions()).containsExactly("WARNING primary_degraded primary");
+        assertThat(getFirstCondition().getMessage())
+                .isEqualTo(
+                        "It is slow. It keeps the role, because no follower can take it (replica, standby: is quarantined).");
+
+        nodes.get("standby").getDegradationBuilder().clearFollowerBlocker().setOutage(true);
+        assertThat(listConditions()).containsExactly("CRITICAL primary_degraded primary");
+        assertThat(getFirstCondition().getMessage()).endsWith("A follower is about to take the role.");
+    }
+
     private void addProcess(String name, ProcessKind kind, String site) {
         processes.put(name, new ProcessSpec(name, kind, site, kind == ProcessKind.NODE ? 0 : ProcessSpec.NO_SHARD, ""));
         reports.put(name, HealthReport.newBuilder().setVersion("1"));
