@@ -3,6 +3,7 @@ package dev.payoutdb.server.process;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.config.Address;
@@ -24,14 +25,17 @@ import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the HTTP API. Each Vert.x event loop has a {@link Router} of its own, so a request stays on one thread from its first
@@ -39,6 +43,8 @@ import java.util.stream.Stream;
  */
 final class RouterService implements Service {
     private static final int MAX_DEFAULT_LOOP_COUNT = 16;
+    private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final List<LoopRuntime> runtimes = new ArrayList<>();
     private final List<Router> routers = new ArrayList<>();
@@ -54,12 +60,7 @@ final class RouterService implements Service {
         BatchingControl batching = new BatchingControl(loopCount);
         long batchIntervalNanos = TimeUnit.MILLISECONDS.toNanos(
                 context.topologySource().getTopology().getSetting(Setting.ROUTER_BATCH_INTERVAL_MS));
-        Vertx vertx = Vertx.builder()
-                .withTransport(CoalescingTransport.create(() -> batching.isBatching() ? batchIntervalNanos : 0))
-                .with(new VertxOptions()
-                        .setEventLoopPoolSize(loopCount)
-                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
-                .build();
+        Vertx vertx = createVertx(loopCount, () -> batching.isBatching() ? batchIntervalNanos : 0);
         Address address = requireNonNull(context.config().apiAddress());
         // Vert.x assigns loops in rotation, so contexts that are created together get one loop each.
         List<ContextInternal> loopContexts = Stream.generate(((VertxInternal) vertx)::createEventLoopContext)
@@ -72,9 +73,16 @@ final class RouterService implements Service {
         SharedConnections connections = new SharedConnections(
                 runtimes.stream().map(LoopRuntime::getEnvironment).toList(), batching::isBatching);
         try {
-            api = new ApiServer(vertx, createApiConfig(address, context.secrets()), context.metrics());
+            PemKeyCertOptions tls = findTlsOptions(address, context.secrets());
+            CredentialFile credentials = new CredentialFile(context.secrets().getCredentialFile());
+            api = new ApiServer(
+                    vertx, new ApiConfig(address.host(), address.port(), tls, credentials), context.metrics());
             for (int index = 0; index < loopCount; index++) {
-                startLoop(loopContexts.get(index), runtimes.get(index), connections.getNetwork(index));
+                startRouter(runtimes.get(index), connections.getNetwork(index));
+            }
+            awaitReadiness();
+            for (int index = 0; index < loopCount; index++) {
+                listen(loopContexts.get(index), runtimes.get(index), routers.get(index));
             }
         } catch (IOException | CompletionException e) {
             throw new ConfigurationException("Cannot serve the API on %s: %s".formatted(address, e.getMessage()), e);
@@ -83,16 +91,24 @@ final class RouterService implements Service {
         firstRuntime.run(() -> batching.start(firstRuntime.getEnvironment().loop(), api::getRequestCount));
     }
 
-    private static ApiConfig createApiConfig(Address address, ProcessSecrets secrets) {
-        PemKeyCertOptions tls = address.isLoopback()
+    static Vertx createVertx(int loopCount, LongSupplier batchIntervalNanos) {
+        return Vertx.builder()
+                .withTransport(CoalescingTransport.create(batchIntervalNanos))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(loopCount)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
+    }
+
+    private static @Nullable PemKeyCertOptions findTlsOptions(Address address, ProcessSecrets secrets) {
+        return address.isLoopback()
                 ? null
                 : new PemKeyCertOptions()
                         .setCertPath(secrets.getHttpsCertificate().toString())
                         .setKeyPath(secrets.getHttpsPrivateKey().toString());
-        return new ApiConfig(address.host(), address.port(), tls, new CredentialFile(secrets.getCredentialFile()));
     }
 
-    private void startLoop(ContextInternal loopContext, LoopRuntime runtime, Network network) {
+    private void startRouter(LoopRuntime runtime, Network network) {
         Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network)));
         runtime.start(router::start);
         if (routers.isEmpty()) {
@@ -102,8 +118,19 @@ final class RouterService implements Service {
         }
 
         routers.add(router);
+    }
+
+    /** Until the router listens, its clients go to another. One that cannot get ready listens anyway, to tell them why. */
+    private void awaitReadiness() {
+        long deadlineNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
+        while (!runtimes.getFirst().call(this::isReady) && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(READINESS_POLL_INTERVAL);
+        }
+    }
+
+    private void listen(ContextInternal loopContext, LoopRuntime runtime, Router router) {
         HealthMonitor health = healthMonitor.get();
-        waitFor(Future.future(listening -> loopContext.runOnContext(_ -> Future.succeededFuture()
+        waitFor(Future.<Integer>future(listening -> loopContext.runOnContext(_ -> Future.succeededFuture()
                 .compose(_ -> api.listen(runtime.getEnvironment(), router, health))
                 .onComplete(listening))));
     }
@@ -129,7 +156,7 @@ final class RouterService implements Service {
                 : (address.isLoopback() ? "http://" : "https://") + new Address(hosts.getFirst(), address.port());
     }
 
-    private static void waitFor(Future<Void> future) {
+    private static void waitFor(Future<?> future) {
         future.toCompletionStage().toCompletableFuture().join();
     }
 

@@ -36,8 +36,12 @@ import org.slf4j.LoggerFactory;
 public final class ApiServer {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final long CREDENTIAL_RELOAD_INTERVAL_MS = 500;
-    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    /** Outlasts a write that is held for the default {@code write_timeout_ms}. */
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(12);
+
     private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+    private record Listener(HttpServer server, ConnectionGuard connections) {}
 
     private final Vertx vertx;
     private final ApiConfig config;
@@ -46,7 +50,7 @@ public final class ApiServer {
     private final IncidentIndex incidents = new IncidentIndex();
     private final BufferBudget budget;
     private final ConnectionLimit connectionLimit;
-    private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final LongAdder requestCount = new LongAdder();
     private final long reloadTimerId;
 
@@ -74,8 +78,8 @@ public final class ApiServer {
         metrics.gauge("payoutdb.http.credentials", authenticator, Authenticator::getCredentialCount);
     }
 
-    /** Serves connections with {@code router}. Call it on the Vert.x context whose thread runs the environment's loop. */
-    public Future<Void> listen(Environment environment, Router router, HealthMonitor health) {
+    /** Serves connections with {@code router}, and returns the port. Call it on the Vert.x context whose thread runs the environment's loop. */
+    public Future<Integer> listen(Environment environment, Router router, HealthMonitor health) {
         ConnectionGuard connections = new ConnectionGuard(environment, connectionLimit);
         environment.conditions().addSource(sink -> reportConditions(environment.processName(), sink));
         Dispatcher dispatcher = new Dispatcher(
@@ -93,8 +97,8 @@ public final class ApiServer {
                 .invalidRequestHandler(dispatcher::handleInvalidRequest)
                 .exceptionHandler(
                         cause -> LOG.debug("A connection failed before its first request: {}", cause.getClass()));
-        listeners.add(listener);
-        return listener.listen(config.port(), config.host()).mapEmpty();
+        listeners.add(new Listener(listener, connections));
+        return listener.listen(config.port(), config.host()).map(HttpServer::actualPort);
     }
 
     private void reportConditions(String router, Conditions.Sink sink) {
@@ -121,7 +125,9 @@ public final class ApiServer {
     public Future<Void> shutdown() {
         vertx.cancelTimer(reloadTimerId);
         return Future.join(listeners.stream()
-                        .map(listener -> listener.shutdown(SHUTDOWN_TIMEOUT))
+                        .map(listener -> listener.connections()
+                                .startDrain()
+                                .compose(_ -> listener.server().shutdown(SHUTDOWN_TIMEOUT)))
                         .toList())
                 .mapEmpty();
     }

@@ -85,6 +85,21 @@ class ApiServerTest {
     }
 
     @Test
+    void answersARequestOnAnOpenConnectionAfterTheShutdownBeganAndAnnouncesTheClose() throws IOException {
+        startServer(null);
+        Socket socket = send(createHead("GET", "/", "Accept: */*"));
+        assertThat(readHead(socket)).doesNotContainIgnoringCase("connection: close");
+
+        Future<Void> shutdown = server.shutdown();
+        Future.<Void>future(begun -> context.runOnContext(_ -> begun.complete()))
+                .await();
+        socket.getOutputStream().write(createHead("GET", "/", "Accept: */*").getBytes(StandardCharsets.ISO_8859_1));
+
+        assertThat(readHead(socket)).startsWith("HTTP/1.1 30").containsIgnoringCase("connection: close");
+        shutdown.await();
+    }
+
+    @Test
     void refusesPlainHttpOutsideLoopback() {
         CredentialFile file = new CredentialFile(directory.resolve("credentials.json"));
 
@@ -301,7 +316,7 @@ class ApiServerTest {
                 new Environment("router", loop, new DisconnectedNetwork(), new Random(1), () -> topology, metrics);
         Router router = new Router(environment);
         server = new ApiServer(vertx, new ApiConfig("127.0.0.1", port, tls, file), metrics, HEAP_BYTES);
-        Future.<Void>future(listening -> context.runOnContext(
+        Future.<Integer>future(listening -> context.runOnContext(
                         _ -> server.listen(environment, router, new HealthMonitor(environment, router, ""))
                                 .onComplete(listening)))
                 .await();

@@ -4,9 +4,12 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Applies the router's {@link ConnectionLimit} on one event loop. It also closes connections that never present a
@@ -17,6 +20,8 @@ public final class ConnectionGuard {
     private final ConnectionLimit limit;
     private final Counter refusedConnections;
     private final Map<HttpConnection, Cancellable> authenticationTimeouts = new HashMap<>();
+    private final Set<HttpConnection> openConnections = new HashSet<>();
+    private boolean draining;
 
     public ConnectionGuard(Environment environment, ConnectionLimit limit) {
         this.loop = environment.loop();
@@ -25,7 +30,12 @@ public final class ConnectionGuard {
     }
 
     public void accept(HttpConnection connection) {
+        openConnections.add(connection);
+        if (draining) {
+            ConnectionDrain.install(connection);
+        }
         connection.closeHandler(_ -> {
+            openConnections.remove(connection);
             limit.removeConnection(connection);
             cancelAuthenticationTimeout(connection);
         });
@@ -36,6 +46,15 @@ public final class ConnectionGuard {
         } else {
             refuseConnection(connection);
         }
+    }
+
+    /** Makes every further reply the last one of its connection. Any thread may call it. */
+    public Future<Void> startDrain() {
+        return Future.future(started -> loop.execute(() -> {
+            draining = true;
+            openConnections.forEach(ConnectionDrain::install);
+            started.complete();
+        }));
     }
 
     private void refuseConnection(HttpConnection connection) {
