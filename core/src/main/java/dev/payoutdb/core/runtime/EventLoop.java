@@ -18,6 +18,14 @@ public interface EventLoop {
     Cancellable schedule(long delayMs, Runnable task);
 
     /**
+     * Schedules the next run of a periodic task. It may be up to 25 ms early or late, so that the periodic tasks of a process
+     * share their wake-ups. So it must not measure a timeout.
+     */
+    default Cancellable scheduleTick(long intervalMs, Runnable task) {
+        return schedule(intervalMs, task);
+    }
+
+    /**
      * Runs {@code work} on another thread, and then {@code onComplete} on the loop. Two calls may overlap and complete
      * in either order. An exception from {@code work} stops the process.
      */

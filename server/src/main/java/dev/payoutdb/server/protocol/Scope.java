@@ -38,7 +38,7 @@ public final class Scope {
 
     /** Runs {@code task} at once, and then every {@code intervalMs}. */
     public void repeat(long intervalMs, Runnable task) {
-        schedule(intervalMs, () -> repeat(intervalMs, task));
+        loop.scheduleTick(intervalMs, guard(() -> repeat(intervalMs, task)));
         task.run();
     }
 

@@ -108,12 +108,8 @@ final class NodeDirectory {
     void start() {
         environment.conditions().addSource(this::reportRelays);
         connectToNodes();
-        for (ShardEntry entry : shards) {
-            pollShard(entry);
-            // Spreads the later polls over the interval.
-            entry.nextPollAtMs -= environment.random().nextLong(getPollIntervalMs());
-        }
-        loop.schedule(TICK_MS, this::pollDueShards);
+        shards.forEach(this::pollShard);
+        loop.scheduleTick(TICK_MS, this::pollDueShards);
     }
 
     private void connectToNodes() {
@@ -139,7 +135,7 @@ final class NodeDirectory {
             }
             probeRelays(entry, nowMs);
         }
-        loop.schedule(TICK_MS, this::pollDueShards);
+        loop.scheduleTick(TICK_MS, this::pollDueShards);
     }
 
     /** Seeks an overdue primary through every gateway. While no primary is found, it seeks the shard's other nodes too. */
@@ -190,7 +186,12 @@ final class NodeDirectory {
     private void pollShard(ShardEntry entry) {
         entry.polledAtMs = loop.monotonicMillis();
         ReachabilityReport report = createReachabilityReport(entry);
-        entry.nextPollAtMs = entry.polledAtMs + StatusPolls.getDelayMs(topology, report);
+        // The shards' polls are spread over the interval. All loops poll a shard at the same time, and so share
+        // packets.
+        long intervalMs = getPollIntervalMs();
+        long alignedDelayMs =
+                intervalMs - Math.floorMod(entry.polledAtMs + entry.nodes.getFirst().shard * TICK_MS, intervalMs);
+        entry.nextPollAtMs = entry.polledAtMs + Math.min(alignedDelayMs, StatusPolls.getDelayMs(topology, report));
         for (NodeState node : entry.nodes) {
             long requestId = sendStatusQuery(
                     node.shard, node.name, StatusPolls.createQuery(report, node.getSilenceMs(entry.polledAtMs)));

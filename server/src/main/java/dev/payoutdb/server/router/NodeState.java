@@ -28,8 +28,6 @@ final class NodeState {
     final ReadThrottle throttle = new ReadThrottle();
     /** Queries sent to the node and not yet answered or given up. */
     int outstandingReadCount;
-    /** Some of those queries are in a message that has not left yet. */
-    boolean hasUnsentReads;
     /** The node is late with a reply, and has sent nothing since. */
     boolean suspected;
 

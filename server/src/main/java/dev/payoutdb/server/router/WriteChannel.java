@@ -8,7 +8,6 @@ import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
  * and resends each until a primary commits it or all its writes have failed. Both stages are idempotent.
  */
 final class WriteChannel {
-    private static final int BUSY_WRITES_PER_MS = 2;
+
     private static final int MAX_BATCH_SIZE = 1_000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_IN_FLIGHT_BATCHES = 32;
@@ -66,7 +65,7 @@ final class WriteChannel {
     private final NodeDirectory directory;
     private final int shard;
     private final WriteStage stage;
-    private final SendTimer sendTimer;
+
     private final ShardOutages outages;
 
     /** Runs by the shards of their delegated claims. A batch is from one queue, so that it waits for no other shard. */
@@ -75,6 +74,7 @@ final class WriteChannel {
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
     private long nextRequestId;
+    private boolean flushScheduled;
     private boolean tickScheduled;
 
     WriteChannel(Environment environment, NodeDirectory directory, ShardOutages outages, int shard, WriteStage stage) {
@@ -84,11 +84,7 @@ final class WriteChannel {
         this.directory = directory;
         this.shard = shard;
         this.stage = stage;
-        this.sendTimer = new SendTimer(
-                loop,
-                environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS),
-                BUSY_WRITES_PER_MS,
-                this::sendQueuedRuns);
+
         this.nextRequestId = environment.createRandomId();
     }
 
@@ -104,8 +100,12 @@ final class WriteChannel {
     }
 
     private void scheduleFlush() {
-        if (!queues.isEmpty()) {
-            sendTimer.scheduleSend();
+        if (!queues.isEmpty() && !flushScheduled) {
+            flushScheduled = true;
+            loop.schedule(0, () -> {
+                flushScheduled = false;
+                sendQueuedRuns();
+            });
         }
     }
 

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 
 /** An {@link EventLoop} on the thread that also polls its sockets, so that a message crosses no thread boundary. */
 public final class NettyEventLoop implements EventLoop {
+    /** Periodic tasks run at multiples of this on the monotonic clock. */
+    private static final long TICK_MS = 50;
+
     private final io.netty.channel.EventLoop nettyLoop;
     private final Executor blockingExecutor;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -49,6 +52,15 @@ public final class NettyEventLoop implements EventLoop {
         // Netty collects the due timers once after each poll, so a timer that a task sets runs after the next poll.
         Future<?> timer = nettyLoop.schedule(() -> runGuarded(task), delayMs, TimeUnit.MILLISECONDS);
         return () -> timer.cancel(false);
+    }
+
+    @Override
+    public Cancellable scheduleTick(long intervalMs, Runnable task) {
+        if (intervalMs == 0 || intervalMs % TICK_MS != 0) {
+            return schedule(intervalMs, task);
+        }
+        long msAfterNearestTick = Math.floorMod(monotonicMillis() + TICK_MS / 2, TICK_MS) - TICK_MS / 2;
+        return schedule(intervalMs - msAfterNearestTick, task);
     }
 
     @Override

@@ -345,7 +345,7 @@ public final class NettyNetwork implements Network {
         closeConnectionsToOldAddresses();
         List.copyOf(connections).forEach(Connection::handleTick);
         linksByPeer.values().forEach(links -> links.values().forEach(Link::dropExpiredMessages));
-        loop.schedule(Connection.TICK_MS, this::runTick);
+        loop.scheduleTick(Connection.TICK_MS, this::runTick);
     }
 
     /** A replaced process may still run at its old address, and two copies of one witness would both vote. */

@@ -84,7 +84,7 @@ final class FreshnessProver {
         if (getMsSinceLastProbe() >= (idle ? IDLE_INTERVAL_MS : ACTIVE_INTERVAL_MS) - DEMAND_INTERVAL_MS) {
             sendProbe();
         }
-        loop.schedule(ACTIVE_INTERVAL_MS, this::probePeriodically);
+        loop.scheduleTick(ACTIVE_INTERVAL_MS, this::probePeriodically);
     }
 
     ProvenTime getProvenTime() {
