@@ -90,7 +90,9 @@ public final class Outbox implements StateListener {
         if (puller == null) {
             return;
         }
-        refusals.exchangeFalseRefusalVersion(gateway, request.getPull().getFalseRefusalVersion());
+        if (started) {
+            refusals.exchangeFalseRefusalVersion(gateway, request.getPull().getFalseRefusalVersion());
+        }
         puller.held.add(new HeldPull(request, context.getMonotonicMs()));
         if (puller.held.size() > MAX_HELD_PULLS || Pullers.isProbe(request.getPull())) {
             handOver(puller, puller.held.removeFirst(), 0, List.of());

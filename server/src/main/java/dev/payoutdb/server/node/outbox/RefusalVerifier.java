@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.outbox;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import dev.payoutdb.core.proto.BatchOutcome;
@@ -204,7 +203,7 @@ final class RefusalVerifier {
         List<String> gateways = pullers.listPullingGateways();
         if (!gateways.isEmpty() && !dueChecksByProvider.isEmpty()) {
             Map.Entry<String, List<Check>> due =
-                    Iterables.get(dueChecksByProvider.entrySet(), failedLookupCount % dueChecksByProvider.size());
+                    List.copyOf(dueChecksByProvider.entrySet()).get(failedLookupCount % dueChecksByProvider.size());
             new Round(gateways.get(failedLookupCount % gateways.size()), due.getKey()).start(due.getValue());
         }
     }
