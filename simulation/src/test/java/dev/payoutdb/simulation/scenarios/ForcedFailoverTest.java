@@ -7,6 +7,8 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -25,6 +27,35 @@ import java.util.stream.Stream;
 
 /** With all witnesses in east, losing east needs a forced failover, whose unknown range may hold anything. */
 class ForcedFailoverTest extends ForcedScenario {
+    @SeededTest
+    void listsAPayoutWithoutItsBodyWhoseEpochStartTheForcedFailoverLoses(long seed) {
+        String key = replicateEvidenceWithoutItsEpochStart(seed);
+        loseEast();
+
+        awaitPromotionAfter(() -> operator.forceFailover(westReplica, ClusterConfig.SPARE_WITNESS_GROUP));
+
+        assertThat(getNewestLedger().getKeys()).containsExactly(key);
+        awaitGapStatus(key, GapStatus.UNRESOLVED);
+        setBankConnected(true);
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void reloadsAReplicaThatLacksABodyWhichTheForcedLedgerDoesNotList(long seed) {
+        String key = replicateEvidenceWithoutItsEpochStart(seed);
+        network.removeAllFilters();
+
+        awaitPromotionAfter(() -> operator.forceFailover(eastReplica, ClusterConfig.SPARE_WITNESS_GROUP));
+
+        assertThat(getNewestLedger().getKeys()).isEmpty();
+        runUntil(
+                "the replica serves reads",
+                () -> westReplica.getNode().getState().isReadable());
+        assertThat(westReplica.getNode().getState().getPayout(key).getBody()).isNotEmpty();
+        setBankConnected(true);
+        confirmAndSignOff();
+    }
+
     @SeededTest
     void keepsAnExactLedgerWhenOnlyThePrimaryIsLost(long seed) {
         startWithOneRegion(seed, 1);
@@ -285,5 +316,36 @@ class ForcedFailoverTest extends ForcedScenario {
         Session session = createSession();
         session.setToken(session.getToken().advance(0, 1, firstEpochPosition));
         return session;
+    }
+
+    /** Returns a key whose body the east replica has, and the west replica lacks. Both primaries are destroyed. */
+    private String replicateEvidenceWithoutItsEpochStart(long seed) {
+        start(
+                seed,
+                new ClusterConfig()
+                        .setOneRegionWitnesses()
+                        .set(Setting.REMOTE_BODIES_ENABLED, 0)
+                        .set(Setting.PAGE_BYTES, 1));
+        setBankConnected(false);
+        PacketFilter stall =
+                network.dropPackets(packet -> packet.isReplication() && !packet.involves(eastReplica.getName()));
+        cluster.runFor(1_000);
+        String key = writePayout();
+        long position = getModel().findPayout(key).getCreation().position();
+
+        cluster.runFor(500);
+        awaitPromotionAfter(() -> {
+            firstPrimary.destroy();
+            cluster.getMachines(ProcessKind.WITNESS).getFirst().destroy();
+        });
+        // The replica receives the payout's evidence, and not the epoch start that marks it as unresolved.
+        network.dropPackets(
+                packet -> packet.envelope().getFetch().getCommitted().getPosition() >= position);
+        stall.remove();
+        runUntil(
+                "the replica applies the payout",
+                () -> westReplica.getNode().getState().findPayout(key) != null);
+        standby.destroy();
+        return key;
     }
 }

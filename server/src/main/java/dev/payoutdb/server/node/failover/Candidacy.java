@@ -278,11 +278,26 @@ public final class Candidacy {
                 "The log ends at position=%s, and differs from the selected evidence, which ends at position=%s",
                 endPosition,
                 selected.getEndPosition());
-        // An earlier epoch start names the committed chunks that lack their bodies.
-        long wholeThroughPosition = log.findEndOfWholeChunks(log.getCommittedPosition(), endPosition);
+
+        long wholeThroughPosition = findWholeThroughPosition();
         epochStart
                 .setReplayPosition(Math.min(context.getReplayPoint().getPosition(), wholeThroughPosition))
                 .setWholeThroughPosition(wholeThroughPosition);
+    }
+
+    /** An earlier epoch start names the committed chunks that lack their bodies, unless a forced failover has lost it. */
+    private long findWholeThroughPosition() {
+        ShardLog log = context.getLog();
+        long firstBodilessPosition = context.getState().getHeader().getFirstBodilessPosition();
+        if (firstBodilessPosition != 0 && inputs.shardRecord().getForcedEpoch() != 0) {
+            return firstBodilessPosition - 1;
+        }
+        long afterPosition = isForced()
+                ? Math.max(
+                        log.getBase().getPosition(),
+                        context.getState().getApplied().getPosition())
+                : log.getCommittedPosition();
+        return log.findEndOfWholeChunks(afterPosition, log.getEnd().getPosition());
     }
 
     private void appendEpochStart(LogSummary selected) {

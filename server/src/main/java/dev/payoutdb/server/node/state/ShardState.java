@@ -121,18 +121,6 @@ public final class ShardState implements StateView {
         List.copyOf(listeners).forEach(StateListener::onReload);
     }
 
-    /** Reads a second state from the store, which must have every row of this one. Another thread may call this. */
-    ShardState readCopy() {
-        return new ShardState(store, clusterId, shard);
-    }
-
-    /** Continues from {@code copy}, which has applied further records. Listeners learn of none of their changes. */
-    void adopt(ShardState copy) {
-        tables = copy.tables;
-        ledgers = copy.ledgers;
-        openBatches = copy.openBatches;
-    }
-
     void finishReload() {
         load();
         reloading = false;

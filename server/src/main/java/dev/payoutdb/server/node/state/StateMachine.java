@@ -82,6 +82,25 @@ public final class StateMachine {
         return store.findDamage().or(() -> stateLoss);
     }
 
+    /** Has the state replaced if a forced failover lost the epoch start that would have named its chunks without bodies. */
+    private void detectUnlistedMissingBodies() {
+        long position = state.getHeader().getFirstBodilessPosition();
+        if (position == 0 || hasBacklog() || !state.ledgers.areAllReconciled()) {
+            return;
+        }
+        Ledger forced = state.ledgers.find(state.ledgers.getForcedEpoch());
+        // Within a later gap, the forced epoch's own chunks lack their bodies too, and that gap's epoch start names
+        // them all.
+        if (forced != null && position <= forced.getEndPosition() && isLastAppliedChunkWhole()) {
+            stateLoss = Optional.of("it lacks bodies from position=%d, which no ledger lists".formatted(position));
+        }
+    }
+
+    private boolean isLastAppliedChunkWhole() {
+        long position = state.getApplied().getPosition();
+        return position > log.getBase().getPosition() && !log.areBodiesMissing(position);
+    }
+
     /** Stops reads, and applies no further commits. Damage then suspends the state, and does not stop the process. */
     public void beginRepair() {
         if (!state.repairing) {
@@ -193,6 +212,7 @@ public final class StateMachine {
             suspendAfterDamage(e);
             return;
         }
+        detectUnlistedMissingBodies();
         if (!isInFailover()) {
             gapSpilled = false;
         } else if (!gapSpilled && !writing) {
