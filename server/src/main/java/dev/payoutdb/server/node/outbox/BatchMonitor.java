@@ -17,11 +17,14 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ReceiptConflicts;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -50,7 +53,10 @@ public final class BatchMonitor {
     private final RefusalVerifier refusals;
     private final RecorderQueries recorders;
     private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
-    private final Set<Long> closingPositions = new HashSet<>();
+
+    /** By the position of a batch whose final outcome is not applied yet: the action that releases its accounts. */
+    private final Map<Long, Runnable> closingBatches = new HashMap<>();
+
     private final Set<Long> overduePositions = new HashSet<>();
 
     /** The batches of older epochs about which no gateway has answered. */
@@ -77,6 +83,7 @@ public final class BatchMonitor {
         this.commitLog = commitLog;
         state = context.getState();
         recorders = new RecorderQueries(context);
+        scope.onClose(() -> closingBatches.values().forEach(Runnable::run));
     }
 
     /** Runs {@code onFenced} once no batch of an older epoch can begin to be written. */
@@ -136,7 +143,7 @@ public final class BatchMonitor {
             boolean isLate = position <= inheritedThroughPosition || ageMs >= deadlineMs;
             if (isLate
                     && !refusals.isRefused(position)
-                    && !closingPositions.contains(position)
+                    && !closingBatches.containsKey(position)
                     && (queriesOverdue || !batch.getOverdue())) {
                 queries.computeIfAbsent(
                                 batch.getBatch().getGateway(),
@@ -158,7 +165,7 @@ public final class BatchMonitor {
         StoredBatch batch = state.getOpenBatches().get(position);
         if (batch != null
                 && !batch.getOverdue()
-                && !closingPositions.contains(position)
+                && !closingBatches.containsKey(position)
                 && overduePositions.add(position)) {
             mayLeaveUncertain = true;
             commitLog.append(LogRecord.newBuilder()
@@ -207,7 +214,7 @@ public final class BatchMonitor {
             }
         } else if (status.getState() == PullStatus.State.REFUSED) {
             refusals.appendRefusal(position, status.getRefusal());
-        } else if (closingPositions.add(position)) {
+        } else if (!closingBatches.containsKey(position)) {
             BatchOutcome.Builder outcome = BatchOutcome.newBuilder()
                     .setBatchPosition(position)
                     .setDisposition(
@@ -218,12 +225,14 @@ public final class BatchMonitor {
                 sizeLimit.recordRequest(status.getReceiptsCount() > 0);
             }
             Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
+            List<String> accountIds = new ArrayList<>(status.getReceiptsCount());
             for (Receipt receipt : status.getReceiptsList()) {
                 // A return is no arrival. It is recorded when the provider's log is read.
                 if (!receipt.getReturnedReceiptId().isEmpty() || !members.remove(receipt.getIdempotencyKey())) {
                     continue;
                 }
                 StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
+                accountIds.add(payout.getEvidence().getAccountId());
                 if (PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
                     outcome.addReceipts(toEvidence(receipt));
                 } else {
@@ -236,9 +245,12 @@ public final class BatchMonitor {
             if (onFenced != null && outcome.getDisposition() == Disposition.CLOSED) {
                 recordComparison(position, batch, status.getReceiptsCount(), outcome.getReceiptsCount());
             }
+            // The accounts of a backlog are no longer in memory, and are read while the outcome commits.
+            closingBatches.put(
+                    position, ReadAhead.readAccounts(context.environment().loop(), state, accountIds));
             commitLog.awaitApplied(
                     commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
-                    () -> closingPositions.remove(position));
+                    () -> requireNonNull(closingBatches.remove(position)).run());
         }
     }
 

@@ -34,15 +34,16 @@ final class SendQueue implements StateListener {
     /** The members of batches that are appended and not yet applied. */
     private final Set<String> reservedKeys = new HashSet<>();
 
-    /** Every sendable payout is in {@link #fresh}, is reserved, or has a commit position after this one. */
+    /** The next entries of the backlog, whose rows are read ahead. */
+    private final Deque<IndexEntry> scanned = new ArrayDeque<>();
+
+    /** Every sendable payout is in {@link #fresh} or {@link #scanned}, is reserved, or has a commit position after this one. */
     private long backlogPosition;
 
     private int batchBytes;
 
-    /** The last commit positions of {@link #fresh} and of the backlog that were read ahead. */
+    /** The last commit position of {@link #fresh} that was read ahead. */
     private long freshReadPosition;
-
-    private long backlogReadPosition;
 
     SendQueue(ShardState state, RetainedRows rows) {
         this.state = state;
@@ -66,7 +67,11 @@ final class SendQueue implements StateListener {
 
     private void addToBacklog(long commitPosition) {
         backlogPosition = Math.min(backlogPosition, commitPosition - 1);
-        backlogReadPosition = Math.min(backlogReadPosition, commitPosition - 1);
+        if (!scanned.isEmpty() && commitPosition <= scanned.getLast().position()) {
+            // A payout that returns to the outbox goes before the newer ones.
+            backlogPosition = Math.min(backlogPosition, scanned.getFirst().position() - 1);
+            scanned.clear();
+        }
     }
 
     /** Offers {@code payouts} to the batches that {@code appendBatches} reserves. Applying a batch admits only the sendable ones. */
@@ -77,14 +82,18 @@ final class SendQueue implements StateListener {
     }
 
     boolean isEmpty() {
-        return unapplied.isEmpty() && fresh.isEmpty() && backlogPosition == NO_BACKLOG;
+        return unapplied.isEmpty() && fresh.isEmpty() && !hasBacklog();
+    }
+
+    private boolean hasBacklog() {
+        return !scanned.isEmpty() || backlogPosition != NO_BACKLOG;
     }
 
     /** Reserves up to {@code limit} sendable payouts. New ones and the backlog each get half if both need it. */
     List<String> reserve(int limit) {
         List<String> keys = new ArrayList<>();
         batchBytes = 0;
-        if (backlogPosition != NO_BACKLOG) {
+        if (hasBacklog()) {
             reserveFresh(keys, (limit + 1) / 2, MAX_BATCH_BYTES / 2);
         }
         int backlogStartIndex = keys.size();
@@ -104,14 +113,18 @@ final class SendQueue implements StateListener {
                 keys.add(entry.idempotencyKey());
             }
         }
-        if (backlogCount > 0 && backlogPosition != NO_BACKLOG) {
-            int entryCount = backlogReadPosition > backlogPosition ? backlogCount : READ_AHEAD_BATCHES * backlogCount;
-            for (IndexEntry entry : state.scanPending(Math.max(backlogPosition, backlogReadPosition), entryCount)) {
-                backlogReadPosition = entry.position();
-                keys.add(entry.idempotencyKey());
-            }
+        int missingCount = READ_AHEAD_BATCHES * backlogCount - scanned.size();
+        if (missingCount > 0 && backlogPosition != NO_BACKLOG) {
+            scanBacklog(missingCount).forEach(entry -> keys.add(entry.idempotencyKey()));
         }
         rows.loadPayouts(keys);
+    }
+
+    private List<IndexEntry> scanBacklog(int limit) {
+        List<IndexEntry> entries = state.scanPending(backlogPosition, limit);
+        backlogPosition = entries.isEmpty() ? NO_BACKLOG : entries.getLast().position();
+        scanned.addAll(entries);
+        return entries;
     }
 
     private boolean isBatchFull() {
@@ -132,17 +145,12 @@ final class SendQueue implements StateListener {
 
     private void reserveBacklog(List<String> keys, int limit) {
         int scannedCount = 0;
-        while (keys.size() < limit
-                && backlogPosition != NO_BACKLOG
-                && scannedCount < MAX_SCANNED_ENTRIES
-                && !isBatchFull()) {
-            List<IndexEntry> entries = state.scanPending(backlogPosition, limit - keys.size());
-            backlogPosition = entries.isEmpty() ? NO_BACKLOG : backlogPosition;
-            for (int index = 0; index < entries.size() && !isBatchFull(); index++) {
-                backlogPosition = entries.get(index).position();
-                reserveIfSendable(keys, entries.get(index).idempotencyKey());
+        while (keys.size() < limit && hasBacklog() && scannedCount < MAX_SCANNED_ENTRIES && !isBatchFull()) {
+            if (scanned.isEmpty()) {
+                scannedCount += scanBacklog(limit - keys.size()).size();
+            } else {
+                reserveIfSendable(keys, scanned.removeFirst().idempotencyKey());
             }
-            scannedCount += entries.size();
         }
     }
 

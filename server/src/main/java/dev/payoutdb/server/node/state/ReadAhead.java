@@ -33,6 +33,13 @@ public final class ReadAhead {
         });
     }
 
+    /** Begins to read the accounts of {@code accountIds}, and returns the action that releases them. */
+    public static Runnable readAccounts(EventLoop loop, ShardState state, List<String> accountIds) {
+        ReadAhead rows = new ReadAhead();
+        rows.start(loop, state.tables.accounts, accountIds, _ -> {});
+        return rows::release;
+    }
+
     /** Reads the payouts of {@code payoutKeys}, their accounts and those of {@code accountIds}. */
     void readForUpdate(
             EventLoop loop, StateTables tables, List<String> payoutKeys, List<String> accountIds, Runnable onLoaded) {
