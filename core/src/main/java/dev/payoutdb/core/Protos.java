@@ -1,12 +1,17 @@
 package dev.payoutdb.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Helpers for the generated Protobuf classes. */
 public final class Protos {
@@ -43,5 +48,21 @@ public final class Protos {
         return chunk.getBodiesMissing()
                 ? chunk
                 : chunk.toBuilder().clearBodies().setBodiesMissing(true).build();
+    }
+
+    /** Returns the key of the serialized {@code PayoutRequest} {@code body}, without parsing its other fields. */
+    public static String readIdempotencyKey(ByteString body) {
+        CodedInputStream input = body.newCodedInput();
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == PayoutRequest.IDEMPOTENCY_KEY_FIELD_NUMBER) {
+                    return input.readString();
+                }
+                input.skipField(tag);
+            }
+            return "";
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot parse a payout of %d bytes".formatted(body.size()), e);
+        }
     }
 }

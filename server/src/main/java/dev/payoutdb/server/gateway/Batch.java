@@ -2,7 +2,6 @@ package dev.payoutdb.server.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.PayoutRequest;
 import java.util.List;
 
 /** A committed outbox batch that a primary handed over. */
@@ -20,8 +19,6 @@ record Batch(IssuedPull pull, long position, List<ByteString> bodies, long recei
     }
 
     List<String> readKeys() {
-        return bodies.stream()
-                .map(body -> Protos.parse(PayoutRequest.parser(), body).getIdempotencyKey())
-                .toList();
+        return bodies.stream().map(Protos::readIdempotencyKey).toList();
     }
 }

@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -45,6 +46,9 @@ public final class Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
     /** Batches that arrive within one tick share a request. */
     private static final long TICK_MS = 5;
+
+    /** The time between two ticks while nothing waits for one. */
+    private static final long IDLE_TICK_MS = 25;
     /** How long an orderly stop waits for requests in flight. */
     private static final long DRAIN_TIMEOUT_MS = 5_000;
 
@@ -73,6 +77,8 @@ public final class Gateway {
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private Phase phase = Phase.RUNNING;
     private long drainDeadlineMs;
+    private Cancellable nextTick = () -> {};
+    private long nextTickAtMs;
 
     /** The highest that any shard has sent. Pulls and receipt pages carry it to the others. */
     private long falseRefusalVersion;
@@ -127,6 +133,7 @@ public final class Gateway {
         for (ProcessSpec node : environment.getTopology().getProcesses(ProcessKind.NODE)) {
             environment.network().keepConnected(node.name());
         }
+        nextTickAtMs = environment.loop().monotonicMillis();
         runTick();
     }
 
@@ -153,7 +160,7 @@ public final class Gateway {
 
     private void runTick() {
         long nowMs = environment.loop().monotonicMillis();
-        health.recordTick(nowMs);
+        health.recordTick(nowMs, nextTickAtMs);
         channels.checkTimeouts(nowMs);
         grants.checkTimeouts(nowMs);
         if (phase == Phase.RUNNING) {
@@ -172,7 +179,27 @@ public final class Gateway {
             stopCallbacks.forEach(Runnable::run);
             return;
         }
-        environment.loop().schedule(TICK_MS, this::runTick);
+        scheduleTick(isIdle(nowMs) ? IDLE_TICK_MS : TICK_MS);
+    }
+
+    private boolean isIdle(long nowMs) {
+        return phase == Phase.RUNNING
+                && pullers.stream().noneMatch(puller -> puller.isPullDue(nowMs + IDLE_TICK_MS - TICK_MS))
+                && channels.getOpenChannels().stream().allMatch(ProviderChannel::isIdle);
+    }
+
+    private void scheduleTick(long delayMs) {
+        nextTickAtMs = environment.loop().monotonicMillis() + delayMs;
+        nextTick = environment.loop().schedule(delayMs, this::runTick);
+    }
+
+    /** Ends an idle interval at the time at which a busy gateway would have its next tick. */
+    private void expediteTick() {
+        long remainingMs = nextTickAtMs - environment.loop().monotonicMillis();
+        if (remainingMs > TICK_MS && !isIdle(nextTickAtMs - IDLE_TICK_MS)) {
+            nextTick.cancel();
+            scheduleTick(remainingMs % TICK_MS);
+        }
     }
 
     private boolean isProviderReady(int shard) {
@@ -215,6 +242,7 @@ public final class Gateway {
             }
             default -> LOG.debug("Ignored message={} from peer={}", envelope.getMessageCase(), peer);
         }
+        expediteTick();
     }
 
     private void handleConfigurationQuery(String peer, Envelope request) {
@@ -241,7 +269,9 @@ public final class Gateway {
         long sequence = handover.getPull().getSequence();
         Optional<IssuedPull> pull = puller.closePull(peer, handover);
         ProviderChannel channel = channels.getChannel(puller);
-        pull.ifPresent(closed -> channel.getScheduler().settlePull(closed, handover.getBodiesCount()));
+        pull.ifPresent(closed -> channel.getScheduler()
+                .settlePull(
+                        closed, handover.getBodiesCount(), environment.loop().monotonicMillis()));
         if (handover.getBodiesCount() == 0) {
             pull.ifPresent(_ -> table.abandon(sequence));
         } else if (pull.isPresent() && table.acceptHandover(sequence)) {

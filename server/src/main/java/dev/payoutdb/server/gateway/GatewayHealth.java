@@ -14,10 +14,10 @@ import org.slf4j.LoggerFactory;
 final class GatewayHealth {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayHealth.class);
 
-    /** A longer time between two ticks means that the loop has no time to spare. */
-    private static final long MIN_BUSY_TICK_MS = 15;
+    /** A tick that is this late shows that the loop has no time to spare. */
+    private static final long MIN_BUSY_DELAY_MS = 10;
 
-    private static final long MIN_STALL_MS = 40;
+    private static final long MIN_STALL_MS = 35;
 
     /** One stall counts as at most this long, so that a single pause impairs nothing. */
     private static final int MAX_COUNTED_STALL_MS = 900;
@@ -51,11 +51,11 @@ final class GatewayHealth {
         impairedUntilMs = lastTickAtMs - MAX_IMPAIRED_MS;
     }
 
-    void recordTick(long nowMs) {
+    void recordTick(long nowMs, long dueAtMs) {
         long intervalMs = nowMs - lastTickAtMs;
         lastTickAtMs = nowMs;
-        loopBusy = intervalMs >= MIN_BUSY_TICK_MS;
-        if (intervalMs >= MIN_STALL_MS) {
+        loopBusy = nowMs - dueAtMs >= MIN_BUSY_DELAY_MS;
+        if (nowMs - dueAtMs >= MIN_STALL_MS) {
             stalledMs.add(nowMs, (int) Math.min(intervalMs, MAX_COUNTED_STALL_MS));
             if (stalledMs.getRatePerSecond(nowMs) > MAX_STALLED_MS_PER_SECOND) {
                 recordImpairment("Its event loop is stalled most of the time");

@@ -79,6 +79,11 @@ final class ProviderChannel {
         return conditions;
     }
 
+    /** Returns whether no request needs a permit, until a further message arrives. */
+    boolean isIdle() {
+        return sender.getQueuedPayoutCount() == 0 && lookups.isIdle() && scanner.isIdle();
+    }
+
     void checkTimeouts(long nowMs) {
         limiter.advanceTo(nowMs);
         conditions.advanceTo(nowMs);

@@ -78,7 +78,8 @@ final class PullScheduler {
         }
     }
 
-    void settlePull(IssuedPull pull, int payoutCount) {
+    void settlePull(IssuedPull pull, int payoutCount, long nowMs) {
+        credit.refill(nowMs);
         credit.take(payoutCount - pull.prepaidCount());
     }
 }

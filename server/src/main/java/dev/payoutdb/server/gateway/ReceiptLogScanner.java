@@ -103,6 +103,10 @@ final class ReceiptLogScanner {
         }
     }
 
+    boolean isIdle() {
+        return waitingReads.isEmpty() && prefetchCursor == null;
+    }
+
     /** Returns the cursor to fetch at now, if any. */
     Optional<ReceiptLogCursor> findNextFetch(long nowMs) {
         if (fetching || (waitingReads.isEmpty() && prefetchCursor == null)) {

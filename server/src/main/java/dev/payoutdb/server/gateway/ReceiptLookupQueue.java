@@ -66,6 +66,10 @@ final class ReceiptLookupQueue {
         }
     }
 
+    boolean isIdle() {
+        return queue.isEmpty();
+    }
+
     boolean hasDueLookups(long nowMs) {
         return !queue.isEmpty()
                 && queue.stream()

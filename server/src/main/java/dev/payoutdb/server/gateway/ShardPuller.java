@@ -20,6 +20,14 @@ final class ShardPuller {
     /** The least time between two pulls, so that batches are not tiny. */
     private static final long PULL_INTERVAL_MS = 25;
 
+    /** The same after a batch of fewer than {@link #MIN_LARGE_BATCH_PAYOUTS}, whose messages cost more than its payouts. */
+    private static final long SMALL_BATCH_PULL_INTERVAL_MS = 75;
+
+    private static final int MIN_LARGE_BATCH_PAYOUTS = 100;
+
+    /** Payouts that a promotion has delayed arrive during this time, and get the shorter interval. */
+    private static final long NEW_EPOCH_MS = 3_000;
+
     private static final long BACKLOG_PULL_INTERVAL_MS = 5;
     /** The allowance for a pull's round trip and commit, beyond the primary's hold time. */
     private static final long ANSWER_ALLOWANCE_MS = 300;
@@ -56,6 +64,7 @@ final class ShardPuller {
     private boolean probing;
 
     private long nextPullAtMs;
+    private long epochObservedAtMs;
     private long nextStatusQueryAtMs;
 
     ShardPuller(Environment environment, int shard, long incarnation, RecorderDirectory recorders) {
@@ -83,6 +92,7 @@ final class ShardPuller {
         }
         epoch = observedEpoch;
         primary = observedPrimary;
+        epochObservedAtMs = environment.loop().monotonicMillis();
         abandonAllUnwritten();
         pipelineDepth.reset();
         backlog = false;
@@ -218,6 +228,13 @@ final class ShardPuller {
             pipelineDepth.recordFullHandover(pull.openPullCount(), roundTripNanos);
         } else if (handover.getBodiesCount() * 2 <= pull.maxPayouts()) {
             pipelineDepth.recordSparseHandover();
+        }
+        long sentAtMs = environment.loop().monotonicMillis() - TimeUnit.NANOSECONDS.toMillis(roundTripNanos);
+        if (!isBusy()
+                && handover.getBodiesCount() > 0
+                && handover.getBodiesCount() < MIN_LARGE_BATCH_PAYOUTS
+                && sentAtMs - epochObservedAtMs > NEW_EPOCH_MS) {
+            nextPullAtMs = sentAtMs + SMALL_BATCH_PULL_INTERVAL_MS;
         }
         return Optional.of(pull);
     }

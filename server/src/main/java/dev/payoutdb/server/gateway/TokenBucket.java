@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway;
 /** A token bucket whose balance may be overdrawn. */
 final class TokenBucket {
     private double tokensPerSecond = 1;
+    private double capacity = Double.POSITIVE_INFINITY;
     private double balance = Double.POSITIVE_INFINITY;
     private long refilledAtMs;
 
@@ -13,6 +14,12 @@ final class TokenBucket {
 
     void refill(long nowMs, double tokensPerSecond, double capacity) {
         this.tokensPerSecond = tokensPerSecond;
+        this.capacity = capacity;
+        refill(nowMs);
+    }
+
+    /** Refills at the previous rate, up to the previous capacity. */
+    void refill(long nowMs) {
         balance = Math.min(capacity, balance + tokensPerSecond * (nowMs - refilledAtMs) / 1000);
         refilledAtMs = nowMs;
     }

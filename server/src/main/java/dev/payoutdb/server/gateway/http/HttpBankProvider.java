@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.EventLoop;
@@ -152,10 +151,7 @@ public final class HttpBankProvider implements BankProvider {
         refusalBackoff.resetDelay();
         return decodeReplyForKeys(
                         reply,
-                        () -> bodies.stream()
-                                .map(body -> Protos.parse(PayoutRequest.parser(), body)
-                                        .getIdempotencyKey())
-                                .toList())
+                        () -> bodies.stream().map(Protos::readIdempotencyKey).toList())
                 .map(read -> new Decoded<>(
                         switch (read.value()) {
                             case ReadResult.Page page -> createAnswer(page.receipts());
