@@ -27,6 +27,8 @@ public enum Setting {
     ROUTER_BATCH_INTERVAL_MS(1, 0, 100),
     /** The least time between two fetches of a follower that has caught up. */
     FETCH_INTERVAL_MS(25, 0, 1_000),
+    /** What a lagging follower gets beyond twice the log's growth while payouts arrive. 0 removes the limit. */
+    CATCH_UP_RECORDS_PER_SECOND(30_000, 0, 100_000_000),
     /** The size at which a message of log chunks, snapshot rows or receipts is closed. A reply has several. */
     PAGE_BYTES(1 << 20, 1, 2 << 20),
     /** Uncommitted records at which a primary refuses writes. */
