@@ -1325,7 +1325,7 @@ components:
             ledger_ids: {type: array, items: {type: string}}
             status: {$ref: '#/components/schemas/GapStatus'}
             sources:
-              description: Where the request was found. A process name, `provider` or `client`. Empty if unresolved.
+              description: Where the request was found. `log` if the new primary copied it with the gap, or else a process name, `provider` or `client`. Empty if unresolved.
               type: array
               items: {type: string}
         resolution:

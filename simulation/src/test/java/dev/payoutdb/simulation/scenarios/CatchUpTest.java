@@ -10,6 +10,8 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WriteRequest;
+import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -314,8 +316,17 @@ class CatchUpTest extends Scenario {
         awaitMatch(replies);
         assertThat(standby.getNode().getState().findPayout(key)).isNull();
 
+        Packet original = writes.getLast();
+        WriteRequest.Builder retry = WriteRequest.newBuilder()
+                .setEpoch(2)
+                .addWrites(original.envelope().getWriteRequest().getWrites(0).toBuilder()
+                        .clearDelegatedClaim()
+                        .setClaimEpoch(1));
+        List<Packet> answers = recordPackets(matchFrom(standby, MessageCase.WRITE_REPLY));
         network.route(new Packet(
-                writes.getLast().source(), standby.getName(), writes.getLast().envelope()));
+                original.source(),
+                standby.getName(),
+                original.envelope().toBuilder().setWriteRequest(retry).build()));
         cluster.runFor(200);
         awaitPromotionAfter(replies::remove);
         awaitSignOff();
@@ -323,6 +334,8 @@ class CatchUpTest extends Scenario {
         assertThat(cluster.getMonitor().getHistory(0).getRecords())
                 .filteredOn(record -> record.content().hasPayout())
                 .hasSize(1);
+        assertThat(answers.getFirst().envelope().getWriteReply().getResults(0).getOutcome())
+                .isEqualTo(WriteResult.Outcome.REPLAYED);
     }
 
     @SeededTest
