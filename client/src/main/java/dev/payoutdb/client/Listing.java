@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +24,28 @@ public final class Listing<T> {
     private final PageReader<T> reader;
 
     interface PageReader<T> {
-        Page<T> readPage(@Nullable String cursor, int limit);
+        Page<T> readPage(@Nullable String cursor, int limit, boolean allowPartial);
     }
 
     Listing(PageReader<T> reader) {
         this.reader = reader;
     }
 
+    /**
+     * Returns this list across shards without those that are unavailable, where it would otherwise throw. {@code onSkipped} gets each
+     * such shard when the list reaches it.
+     */
+    public Listing<T> skipUnavailableShards(IntConsumer onSkipped) {
+        return new Listing<>((cursor, limit, allowPartial) -> {
+            Page<T> page = reader.readPage(cursor, limit, true);
+            page.unavailableShards().forEach(onSkipped::accept);
+            return page;
+        });
+    }
+
     /** Returns up to {@code limit} items after {@code cursor}, which is null for the first page. */
     public Page<T> getPage(@Nullable String cursor, int limit) {
-        return reader.readPage(cursor, limit);
+        return reader.readPage(cursor, limit, false);
     }
 
     /** Returns the items, and requests each page when the stream reaches it. */

@@ -165,7 +165,12 @@ public final class OperatorClient {
 
     /** Returns the ledgers of {@code shard}, or of all shards if it is null. It fails if one of them is unavailable. */
     public List<GapLedger> listLedgers(@Nullable Integer shard) {
-        return createListing("/v1/gap-ledgers", shard, GapLedger.class).stream().toList();
+        return openLedgerListing(shard).stream().toList();
+    }
+
+    /** As {@link #listLedgers}, page by page. */
+    public Listing<GapLedger> openLedgerListing(@Nullable Integer shard) {
+        return createListing("/v1/gap-ledgers", shard, GapLedger.class);
     }
 
     public GapLedger getLedger(String ledgerId) {

@@ -53,7 +53,7 @@ public final class ProviderClient implements AutoCloseable {
         Listing<Receipt> log = executor.list(
                 ApiRequest.addParameter("/v1/receipts", "after", afterReceiptId), new SessionTokens(), Receipt.class);
         // Some banks mark the end of the log by repeating the request's cursor, instead of by a null cursor.
-        return new Listing<>((cursor, limit) -> {
+        return new Listing<>((cursor, limit, allowPartial) -> {
             Page<Receipt> page = log.getPage(cursor, limit);
             String nextCursor = page.nextCursor();
             return nextCursor != null && (nextCursor.isEmpty() || nextCursor.equals(cursor))

@@ -95,9 +95,10 @@ final class RequestExecutor implements AutoCloseable {
     @SuppressWarnings("unchecked") // createPageType(itemType) decodes to Page<T>.
     <T> Listing<T> list(String target, SessionTokens tokens, Class<T> itemType) {
         JavaType type = ApiJson.createPageType(itemType);
-        return new Listing<>((cursor, limit) -> {
+        return new Listing<>((cursor, limit, allowPartial) -> {
             String pageTarget =
                     ApiRequest.addParameter(ApiRequest.addParameter(target, "limit", limit), "cursor", cursor);
+            pageTarget = ApiRequest.addParameter(pageTarget, "allow_partial", allowPartial ? "true" : null);
             return (Page<T>) executeWithRetries(new ApiRequest(ApiRequest.Kind.READ, pageTarget, null), tokens, type);
         });
     }

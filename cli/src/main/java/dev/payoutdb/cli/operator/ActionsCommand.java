@@ -40,8 +40,9 @@ public final class ActionsCommand extends OperatorCommand {
     protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
             throws IOException, InterruptedException {
         checkUsage(limit >= 1, "--limit must be at least 1");
+        MissingShards missing = new MissingShards();
         // A promotion is recorded in its ledger, and not among the shard's actions.
-        Stream<OperatorAction> promotions = operator.listLedgers(shard).stream()
+        Stream<OperatorAction> promotions = missing.streamAvailable(operator.openLedgerListing(shard))
                 .flatMap(ledger -> ledger.requestedBy() == null || ledger.promotedAt() == null
                         ? Stream.empty()
                         : Stream.of(new OperatorAction(
@@ -60,14 +61,16 @@ public final class ActionsCommand extends OperatorCommand {
         List<Integer> shards = shard != null
                 ? List.of(shard)
                 : operator.listShards().stream().map(Shard::shard).toList();
-        List<List<OperatorAction>> shardActions =
-                Tasks.runAll(shards, 16, listedShard -> selectNewest(listCandidates(operator, listedShard).stream()));
+        List<List<OperatorAction>> shardActions = Tasks.runAll(
+                shards,
+                16,
+                listedShard -> selectNewest(missing.streamAvailable(listCandidates(operator, listedShard))));
         List<OperatorAction> actions = selectNewest(
                         Stream.concat(promotions, shardActions.stream().flatMap(List::stream)))
                 .reversed();
         if (json) {
-            terminal.printJson(Map.of("actions", actions));
-            return ExitCodes.OK;
+            terminal.printJson(Map.of("actions", actions, "unavailable_shards", missing.getShards()));
+            return missing.reportShards(terminal, "actions", ExitCodes.OK);
         }
         Table table = new Table("TIME", ">SHARD", "ACTION", "TARGET", "BY", "REASON");
         for (OperatorAction action : actions) {
@@ -80,7 +83,7 @@ public final class ActionsCommand extends OperatorCommand {
                     action.reason());
         }
         terminal.printTable(table);
-        return ExitCodes.OK;
+        return missing.reportShards(terminal, "actions", ExitCodes.OK);
     }
 
     private static @Nullable String describeTarget(OperatorAction action) {

@@ -35,13 +35,12 @@ public final class ConflictCommand {
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
             return list.printPayouts(
-                            operator.listConflicts(),
-                            terminal,
-                            json,
-                            "No payout has an open conflict.",
-                            "Next: ask the bank about each, and record its answer with payoutdb conflict settle")
-                    ? ExitCodes.ATTENTION
-                    : ExitCodes.OK;
+                    operator.listConflicts(),
+                    terminal,
+                    json,
+                    "No payout has an open conflict.",
+                    "Next: ask the bank about each, and record its answer with payoutdb conflict settle",
+                    ExitCodes.ATTENTION);
         }
     }
 

@@ -4,7 +4,6 @@ import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Table;
-import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.Listing;
@@ -15,7 +14,6 @@ import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.PayRunCount;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
-import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.client.model.Total;
 import java.io.IOException;
 import java.time.Instant;
@@ -50,27 +48,12 @@ public final class LedgerCommand {
 
     /** The ledgers of the available shards, oldest first. */
     record LedgerList(List<GapLedger> ledgers, List<Integer> unavailableShards) {
-        static LedgerList read(OperatorClient operator, Terminal terminal) throws IOException, InterruptedException {
-            List<Integer> unavailableShards = operator.listShards().stream()
-                    .filter(shard -> shard.state().equals("unavailable"))
-                    .map(Shard::shard)
-                    .toList();
-            List<GapLedger> ledgers = new ArrayList<>();
-            if (unavailableShards.isEmpty()) {
-                ledgers.addAll(operator.listLedgers(null));
-            } else {
-                terminal.printNote(
-                        "warning: The ledgers of the unavailable shards %s are missing.".formatted(unavailableShards));
-                Tasks.runAll(
-                                operator.listShards().stream()
-                                        .map(Shard::shard)
-                                        .filter(shard -> !unavailableShards.contains(shard))
-                                        .toList(),
-                                16,
-                                operator::listLedgers)
-                        .forEach(ledgers::addAll);
-            }
-            return new LedgerList(LatestIncident.sortOldestFirst(ledgers), unavailableShards);
+        static LedgerList read(OperatorClient operator, Terminal terminal) {
+            MissingShards missing = new MissingShards();
+            List<GapLedger> ledgers =
+                    missing.streamAvailable(operator.openLedgerListing(null)).toList();
+            int _ = missing.reportShards(terminal, "ledgers", ExitCodes.OK);
+            return new LedgerList(LatestIncident.sortOldestFirst(ledgers), missing.getShards());
         }
 
         int getExitCode() {

@@ -125,13 +125,13 @@ public final class PayRunCommand {
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
             PayRunClient run = openExistingPayRun(client, payRunId);
-            boolean hasPayouts = list.printPayouts(
+            return list.printPayouts(
                     filter.onlyOwed ? run.listOwedPayouts() : run.listPayouts(filter.state),
                     terminal,
                     json,
                     "No payout of the run matches.",
-                    "payoutdb pay-run export writes them to a file.");
-            return hasPayouts && filter.onlyOwed ? ExitCodes.ATTENTION : ExitCodes.OK;
+                    "payoutdb pay-run export writes them to a file.",
+                    filter.onlyOwed ? ExitCodes.ATTENTION : ExitCodes.OK);
         }
     }
 

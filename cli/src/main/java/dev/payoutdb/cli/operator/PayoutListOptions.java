@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.operator;
 
+import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.model.Payout;
@@ -21,24 +22,33 @@ final class PayoutListOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    record PayoutList(List<Payout> payouts, boolean truncated) {}
+    record PayoutList(List<Payout> payouts, boolean truncated, List<Integer> unavailableShards) {}
 
-    /** Prints a table and {@code nextStep}, or else {@code emptyMessage}. Returns whether there is a payout. */
-    boolean printPayouts(
-            Listing<Payout> listing, Terminal terminal, boolean json, String emptyMessage, String nextStep) {
+    /** Prints a table and {@code nextStep}, or else {@code emptyMessage}. Returns the exit code, which is {@code foundExitCode} if there is a payout and no shard is missing. */
+    int printPayouts(
+            Listing<Payout> listing,
+            Terminal terminal,
+            boolean json,
+            String emptyMessage,
+            String nextStep,
+            int foundExitCode) {
         if (limit < 1) {
             throw new ParameterException(command.commandLine(), "--limit must be at least 1");
         }
-        List<Payout> payouts = listing.stream().limit(limit + 1L).toList();
-        PayoutList result = new PayoutList(payouts.subList(0, Math.min(limit, payouts.size())), payouts.size() > limit);
+        MissingShards missing = new MissingShards();
+        List<Payout> payouts =
+                missing.streamAvailable(listing).limit(limit + 1L).toList();
+        PayoutList result = new PayoutList(
+                payouts.subList(0, Math.min(limit, payouts.size())), payouts.size() > limit, missing.getShards());
         if (json) {
             terminal.printJson(result);
         } else if (payouts.isEmpty()) {
-            terminal.printLine(emptyMessage);
+            terminal.printLine(
+                    missing.getShards().isEmpty() ? emptyMessage : "The available shards have no such payout.");
         } else {
             terminal.printTable(PayoutCommand.createTable(result.payouts()));
             terminal.printLine((result.truncated() ? "There are more. " : "") + nextStep);
         }
-        return !payouts.isEmpty();
+        return missing.reportShards(terminal, "payouts", payouts.isEmpty() ? ExitCodes.OK : foundExitCode);
     }
 }

@@ -53,10 +53,12 @@ public final class ReceiptsCommand {
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
-            Stream<UnexplainedReceipt> receipts = operator.listUnexplainedReceipts(includeAccepted).stream();
+            MissingShards missing = new MissingShards();
+            Stream<UnexplainedReceipt> receipts =
+                    missing.streamAvailable(operator.listUnexplainedReceipts(includeAccepted));
             if (json) {
                 receipts.takeWhile(_ -> !terminal.isOutputClosed()).forEach(terminal::printJson);
-                return ExitCodes.OK;
+                return missing.reportShards(terminal, "receipts", ExitCodes.OK);
             }
             Table table = new Table("FOUND", "KIND", "KEY", "ACCOUNT", ">AMOUNT", "RESULT", "RECEIPT");
             receipts.limit(MAX_TABLE_ROWS)
@@ -69,6 +71,9 @@ public final class ReceiptsCommand {
                             receipt.result() == null ? receipt.invalidReason() : receipt.result(),
                             receipt.receiptId()));
             terminal.printTable(table);
+            if (!missing.getShards().isEmpty()) {
+                return missing.reportShards(terminal, "receipts", ExitCodes.OK);
+            }
             List<ReceiptStatus> statuses = readStatuses(operator);
             terminal.printLine("Unexplained receipts to accept: " + Text.formatCount(countUnexplained(statuses)));
             statuses.stream()

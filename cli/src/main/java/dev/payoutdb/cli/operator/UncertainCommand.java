@@ -32,13 +32,12 @@ public final class UncertainCommand {
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
             return list.printPayouts(
-                            operator.listPayouts(shard, PayoutState.UNCERTAIN),
-                            terminal,
-                            json,
-                            "No payout is uncertain.",
-                            "Next: payoutdb uncertain export --output FILE, and ask the bank about each")
-                    ? ExitCodes.ATTENTION
-                    : ExitCodes.OK;
+                    operator.listPayouts(shard, PayoutState.UNCERTAIN),
+                    terminal,
+                    json,
+                    "No payout is uncertain.",
+                    "Next: payoutdb uncertain export --output FILE, and ask the bank about each",
+                    ExitCodes.ATTENTION);
         }
     }
 

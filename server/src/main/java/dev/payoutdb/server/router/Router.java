@@ -216,6 +216,11 @@ public final class Router {
         directory.awaitPrimaryStatus(shard, callback);
     }
 
+    /** Returns whether {@code shard} has been without a primary for longer than a failover takes. */
+    public boolean lacksPrimary(int shard) {
+        return writes.outages.lacksPrimary(shard);
+    }
+
     /** Returns the primary of the newest known epoch of {@code shard}, which may be unreachable. */
     public Optional<String> findPrimary(int shard) {
         return Optional.ofNullable(directory.findPrimary(shard)).map(primary -> primary.name);

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 
@@ -47,6 +48,15 @@ final class ShardOutages {
         return outageMsByShard[shard] >= MIN_HOLD_MS
                 && outageMsByShard[shard] >= 2 * environment.getSetting(Setting.FAILURE_TIMEOUT_MS)
                 && !directory.isWritable(shard);
+    }
+
+    /** Returns whether {@code shard} is down and has no primary that could list it. */
+    boolean lacksPrimary(int shard) {
+        NodeState primary = directory.findPrimary(shard);
+        return isDown(shard)
+                && (primary == null
+                        || !primary.hasRole(NodeStatus.Role.PRIMARY)
+                        || directory.findPrimaryPath(shard) == null);
     }
 
     String describeOutage(int shard) {

@@ -52,6 +52,10 @@ public final class AdminClient {
         return environment.loop().monotonicMillis();
     }
 
+    boolean lacksPrimary(int shard) {
+        return router.lacksPrimary(shard);
+    }
+
     /** Returns the shard that the path names, or throws {@code not_found}. */
     int getPathShard(Exchange exchange) {
         Long shard = Longs.tryParse(exchange.getPathParameter("shard"));

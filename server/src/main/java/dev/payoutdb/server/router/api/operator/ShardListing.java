@@ -8,6 +8,7 @@ import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.JsonValues.ItemWriter;
 import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * Assembles one page of a list from the pages of the primaries, by shard and then by position. An unavailable shard
@@ -172,6 +174,15 @@ final class ShardListing<T> {
     }
 
     private Future<AdminReply> requestPage(ShardScan target, int maxCount) {
+        if (client.lacksPrimary(target.shard())) {
+            List<Integer> shards = IntStream.range(target.shard(), endShard)
+                    .filter(client::lacksPrimary)
+                    .boxed()
+                    .toList();
+            String detail = "Shards %s have no primary. With allow_partial=true, a list across shards skips them."
+                    .formatted(shards);
+            return Future.failedFuture(new Problem(ProblemCode.SHARD_UNAVAILABLE, detail).setUnavailableShards(shards));
+        }
         return target.requestPage(
                 client,
                 exchange,
