@@ -35,6 +35,9 @@ public final class WitnessQuorum {
     private static final long BODY_RESEND_INTERVAL_MS = 250;
     private static final long BODY_FALLBACK_DURATION_MS = 1_000;
 
+    /** A periodic task may run this late on an idle loop. */
+    private static final long MAX_TICK_LATENESS_MS = 25;
+
     private final ShardContext context;
     private final Scope scope;
     private final Leadership leadership;
@@ -280,7 +283,7 @@ public final class WitnessQuorum {
         }
         committedAtLastHeartbeat = context.getLog().getCommittedPosition();
         long dueAtMs = Math.min(nowMs, nextHeartbeatDueAtMs);
-        nextHeartbeatDueAtMs = nowMs + context.getSetting(Setting.HEARTBEAT_INTERVAL_MS);
+        nextHeartbeatDueAtMs = nowMs + context.getSetting(Setting.HEARTBEAT_INTERVAL_MS) + MAX_TICK_LATENESS_MS;
         if (heartbeatRound == 0) {
             heartbeatDueAtMs = dueAtMs;
             heartbeatRound = getNextRound();
