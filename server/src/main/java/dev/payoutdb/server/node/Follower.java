@@ -32,6 +32,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
     private long lastHeartbeatAtMs = ShardContext.NEVER_MS;
     private LogPoint durable = LogPoint.getDefaultInstance();
     private int peerIndex;
+    private boolean stopping;
 
     Follower(ShardContext context, Scope scope, SnapshotLoader snapshotLoader, FailureDetector detector) {
         this.context = context;
@@ -50,6 +51,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
     }
 
     void start() {
+        degradation.start();
         scope.repeat(REPORT_INTERVAL_MS, this::syncAndReport);
         fetcher.fetch();
     }
@@ -108,6 +110,12 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         return findPrimary();
     }
 
+    /** Tells the primary at once that this node is no longer a candidate for its role. */
+    void reportStop() {
+        stopping = true;
+        sendReport();
+    }
+
     private void syncAndReport() {
         LogPoint committed = context.getCommitted();
         if (committed.equals(durable)) {
@@ -128,6 +136,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
+                .setStopping(stopping)
                 .setEligible(degradation.isEligible())
                 .setConnectivity(context.observers().computeConnectivity())
                 .setLacksState(context.stateMachine().isRepairing())

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.Envelope;
@@ -7,7 +9,6 @@ import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.PromotionRequest;
-import dev.payoutdb.core.proto.SwitchoverOffer;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -16,6 +17,7 @@ import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.failover.Candidacy;
 import dev.payoutdb.server.node.failover.FailureDetector;
 import dev.payoutdb.server.node.failover.PromotionPlan;
+import dev.payoutdb.server.node.failover.SwitchoverTarget;
 import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
 import dev.payoutdb.server.node.reconciliation.GapDigests;
@@ -60,6 +62,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final StateRepair stateRepair;
     private final ReadService reads;
     private final FailureDetector detector;
+    private final SwitchoverTarget switchoverTarget;
     private final GapDigests digests;
     private final StatusPublisher statusPublisher;
     private final WriteIntake writeIntake;
@@ -105,6 +108,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         reads = new ReadService(environment, shard, context.getState(), this);
         digests = new GapDigests(context, nodeScope);
         detector = new FailureDetector(context, nodeScope, this);
+        switchoverTarget = new SwitchoverTarget(context, detector, this);
         writeIntake =
                 new WriteIntake(context, nodeScope, () -> getRole() == NodeStatus.Role.CANDIDATE, this::dispatchWrites);
         statusPublisher = new StatusPublisher(context, this::getStatus);
@@ -121,6 +125,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.listen(nodeScope, logServer);
         context.listen(nodeScope, snapshotServer);
         context.listen(nodeScope, reads);
+        context.listen(nodeScope, switchoverTarget);
         Stream.of(
                         context.getPeerNodes(),
                         context.getWitnesses(""),
@@ -133,6 +138,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
         reads.start();
         context.stateMachine().applyCommitted();
         nodeScope.repeat(MAINTENANCE_INTERVAL_MS, this::runMaintenance);
+    }
+
+    /** Hands over the primary role, if this node has it and a follower can take it, and then runs {@code onReady}. */
+    public void prepareStop(Runnable onReady) {
+        detector.disableCandidacies();
+        new ShutdownSequence(context.createScope(), () -> role, onReady).start();
     }
 
     /** Ends all activity. The caller then waits for blocking work, and closes the stores. */
@@ -155,7 +166,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         if (role instanceof Follower) {
             stateRepair.repairIfDamaged();
         } else if (role instanceof Primary primary && primary.isActive()) {
-            stateRepair.switchOverIfDamaged(primary::switchOver);
+            stateRepair.switchOverIfDamaged(primary.getAutomaticSwitchovers()::leaveDamagedState);
         }
         if (!(role instanceof Primary primary) || primary.countFencedWitnesses() == 0) {
             lastUnfencedAtMs = context.getMonotonicMs();
@@ -213,6 +224,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     private void becomePrimary(Leadership leadership) {
+        checkState(
+                context.getLog().getEnd().getEpoch() == leadership.getEpoch()
+                        && leadership.epochStart().getPrimary().equals(context.getName()),
+                "The log ends at %s, and not with this node's start of epoch=%s",
+                context.getLog().getEnd(),
+                leadership.getEpoch());
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
         Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, digests));
@@ -270,7 +287,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                         Protos.createReply(envelope)
                                 .setLogSummary(context.getLog().getSummary()));
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
-            case SWITCHOVER_OFFER -> receiveOffer(envelope.getSwitchoverOffer());
+            case SWITCHOVER_PROBE -> switchoverTarget.receiveProbe(peer, envelope);
+            case SWITCHOVER_OFFER -> switchoverTarget.receiveOffer(envelope.getSwitchoverOffer());
             case STATUS_QUERY, PULL ->
                 statusPublisher.sendStatus(peer, envelope, role instanceof Primary primary ? primary : null);
 
@@ -279,6 +297,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case CHUNK_PAGE,
                     SNAPSHOT_PAGE,
                     LOG_SUMMARY,
+                    SWITCHOVER_PROBE_REPLY,
                     CLAIM_REPLY,
                     CLAIM_SCAN_REPLY,
                     RECEIPT_NOTICE_REPLY,
@@ -323,14 +342,6 @@ public final class Node implements ReadHost, FailureDetector.Host {
             context.getWitnesses(announcement.getWitnessGroup())
                     .forEach(context.environment().network()::keepConnected);
             publishRole();
-        }
-    }
-
-    private void receiveOffer(SwitchoverOffer offer) {
-        if (role instanceof Follower follower
-                && offer.getEpoch() == follower.getAnnouncement().getEpoch()) {
-            detector.requestPromotion(
-                    new PromotionPlan(PromotionCause.SWITCHOVER, offer.getAttribution(), ""), offer.getEpoch());
         }
     }
 

@@ -4,16 +4,14 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
-import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.PrimaryStatus;
-import dev.payoutdb.core.proto.PromotionRequest;
+import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
-import dev.payoutdb.core.proto.SwitchoverOffer;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
@@ -28,6 +26,7 @@ import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
 import dev.payoutdb.server.node.commit.WitnessRetention;
 import dev.payoutdb.server.node.configuration.ConfigurationUpdater;
+import dev.payoutdb.server.node.failover.AutomaticSwitchovers;
 import dev.payoutdb.server.node.failover.Switchover;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.outbox.GatewayFence;
@@ -45,13 +44,11 @@ import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WritePacer;
 import dev.payoutdb.server.protocol.Scope;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +78,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final Reconciler reconciler;
     private final ClaimScanServer claimScans;
     private final Switchover switchover;
+    private final AutomaticSwitchovers automaticSwitchovers;
     private final AdminListings listings;
     private final ListingQueue listingQueue;
     private final PayRunHandler payRuns;
@@ -122,6 +120,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 outbox::isPulling,
                 configuration::isCurrent);
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
+        automaticSwitchovers = new AutomaticSwitchovers(context, scope, switchover, followers, quorum);
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
@@ -145,6 +144,7 @@ final class Primary implements NodeRole, WitnessRetention {
         context.listen(scope, appender);
         followers.start();
         outbox.start();
+        automaticSwitchovers.startReturnChecks();
         reconciler.start(
                 Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
                         .toList(),
@@ -178,37 +178,8 @@ final class Primary implements NodeRole, WitnessRetention {
         return recovery.hasReached(Phase.FENCING);
     }
 
-    /** Offers this role to a follower, with {@code reason} as the attribution. */
-    void switchOver(String reason) {
-        Attribution attribution = Attribution.newBuilder()
-                .setActor(context.getName())
-                .setReason(reason)
-                .build();
-        long basePosition = context.getLog().getBase().getPosition();
-        ToLongFunction<String> getPosition = node ->
-                Math.min(basePosition, followers.getReport(node).getDurable().getPosition());
-        // The first successor that can catch up from the log, or else the most advanced one.
-        String target = context.getSuccessors(context.getName()).stream()
-                .filter(followers::isReachable)
-                .max(Comparator.comparingLong(getPosition))
-                .orElse("");
-        if (!target.isEmpty() && getPosition.applyAsLong(target) < basePosition) {
-            // It needs a snapshot, which a damaged state cannot give. As a candidate, it copies the gap from the
-            // witnesses.
-            context.send(
-                    target,
-                    context.createMessage()
-                            .setSwitchoverOffer(SwitchoverOffer.newBuilder()
-                                    .setEpoch(getEpoch())
-                                    .setAttribution(attribution)));
-        } else {
-            switchover.begin(
-                    PromotionRequest.newBuilder()
-                            .setTarget(target)
-                            .setAttribution(attribution)
-                            .build(),
-                    (_, _) -> {});
-        }
+    AutomaticSwitchovers getAutomaticSwitchovers() {
+        return automaticSwitchovers;
     }
 
     long countFencedWitnesses() {
@@ -268,6 +239,7 @@ final class Primary implements NodeRole, WitnessRetention {
 
     private boolean receiveWhileActive(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
+            case SWITCHOVER_REQUEST -> automaticSwitchovers.receiveRequest(peer, envelope.getSwitchoverRequest());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
             case FOLLOWER_REPORT -> {
                 reconciler.observeFollower(peer, envelope.getFollowerReport().getDurable());
@@ -296,6 +268,7 @@ final class Primary implements NodeRole, WitnessRetention {
             case SWITCHOVER -> {
                 if (!AdminResults.refuseOtherEpoch(context, router, envelope, request.getSwitchover(), getEpoch())) {
                     switchover.begin(
+                            PromotionTrigger.OPERATOR_REQUEST,
                             request.getSwitchover(),
                             (code, message) -> AdminResults.reply(context, router, envelope, code, message));
                 }
@@ -419,6 +392,7 @@ final class Primary implements NodeRole, WitnessRetention {
         PrimaryStatus.Builder status = PrimaryStatus.newBuilder()
                 .setState(getShardState())
                 .setStandby(standby)
+                .setPlacement(automaticSwitchovers.getPlacement())
                 .setPayoutsAtRisk(Math.max(
                         0,
                         header.getPayoutCount() - followers.getReport(standby).getAppliedPayoutCount()))

@@ -6,6 +6,8 @@ import dev.payoutdb.server.node.state.StateCaches;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Node} on its journal and its RocksDB state. */
 final class NodeService implements Service {
@@ -55,6 +57,9 @@ final class NodeService implements Service {
 
     @Override
     public void stop() {
+        CompletableFuture<@Nullable Void> handedOver = new CompletableFuture<>();
+        runtime.run(() -> opened.node().prepareStop(() -> handedOver.complete(null)));
+        handedOver.join();
         runtime.stop(opened.node()::stop);
         // The log first: the state must never be durable beyond it.
         runtime.run(opened.log()::close);

@@ -360,11 +360,11 @@ public final class Machine {
             case NODE -> {
                 LogStore logStore = openObservedJournal();
                 node = createNode(environment, logStore);
-                stopAction = onStopped -> {
+                stopAction = onStopped -> getNode().prepareStop(() -> {
                     getNode().stop();
                     logStore.close();
                     onStopped.run();
-                };
+                });
                 node.start();
             }
             case WITNESS -> {

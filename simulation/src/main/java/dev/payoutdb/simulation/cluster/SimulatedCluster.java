@@ -68,6 +68,7 @@ public final class SimulatedCluster {
                         .toList());
         monitor = new ProtocolMonitor(world, topology);
         grantMonitor = new GrantMonitor(this);
+        new SwitchoverMonitor(this).start();
         network.addSendObserver(monitor::checkPacket);
         bank.addSendObserver(monitor::checkSend);
         for (ProcessKind kind : ProcessKind.values()) {

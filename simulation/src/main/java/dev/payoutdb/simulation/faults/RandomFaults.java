@@ -115,6 +115,7 @@ public final class RandomFaults {
                 this::disturbBank,
                 this::disconnectBank,
                 this::switchOver,
+                () -> operator.setPrimaryPinned(drawShard(), random.drawChance(0.2)),
                 this::failOver)));
         cluster.getMachines().forEach(machineFaults::saveDisk);
         cluster.getNetwork().addSendObserver(packet -> {

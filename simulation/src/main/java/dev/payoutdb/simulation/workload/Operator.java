@@ -46,6 +46,10 @@ public final class Operator {
         sendAction(shard, OperatorAction.newBuilder().setSignOffLedgerEpoch(ledgerEpoch));
     }
 
+    public void setPrimaryPinned(int shard, boolean pinned) {
+        sendAction(shard, OperatorAction.newBuilder().setSetPrimaryPinned(pinned));
+    }
+
     public void acceptReceipts(int shard, long throughSequence) {
         sendAction(shard, OperatorAction.newBuilder().setAcceptReceiptsThroughSequence(throughSequence));
     }

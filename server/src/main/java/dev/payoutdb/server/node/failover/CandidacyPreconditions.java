@@ -17,6 +17,7 @@ final class CandidacyPreconditions {
 
     private final ShardContext context;
     private String blocker = "";
+    private boolean stopping;
     private long blockedAtMs = ShardContext.NEVER_MS;
 
     CandidacyPreconditions(ShardContext context) {
@@ -37,7 +38,14 @@ final class CandidacyPreconditions {
         return blocker.isEmpty();
     }
 
-    private Optional<String> findBlocker(PromotionPlan plan, List<WitnessStatus> statuses) {
+    void markStopping() {
+        stopping = true;
+    }
+
+    Optional<String> findBlocker(PromotionPlan plan, List<WitnessStatus> statuses) {
+        if (stopping) {
+            return Optional.of("it is stopping");
+        }
         if (!context.environment().network().isReachableByName()) {
             return Optional.of(
                     "no peer has reached it at the address that the peer's topology file gives for its name");

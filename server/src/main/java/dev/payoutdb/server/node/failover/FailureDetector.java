@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessStatus;
@@ -18,6 +19,7 @@ import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ public final class FailureDetector {
 
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
+    private static final long PREPARATION_LIFETIME_MS = 500;
     /** How long a witness's notice keeps the survey running. By then the follower suspects a dead primary by itself. */
     private static final long NOTICE_LIFETIME_MS = 500;
 
@@ -73,7 +76,8 @@ public final class FailureDetector {
     private final CandidacyPreconditions preconditions;
 
     private @Nullable PromotionPlan requestedPlan;
-    private long requestedAtMs;
+    private long requestDeadlineMs;
+    private long preparedAtMs = ShardContext.NEVER_MS;
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
@@ -97,9 +101,14 @@ public final class FailureDetector {
 
     /** Starts a candidacy as soon as that is possible, without waiting for silence, unless someone else succeeds {@code epoch}. */
     public void requestPromotion(PromotionPlan plan, long epoch) {
+        requestPromotion(plan, epoch, context.getMonotonicMs() + REQUEST_LIFETIME_MS);
+    }
+
+    /** No candidacy starts after {@code deadlineMs} on the monotonic clock. */
+    void requestPromotion(PromotionPlan plan, long epoch, long deadlineMs) {
         requestedPlan = plan;
         requestedEpoch = epoch;
-        requestedAtMs = context.getMonotonicMs();
+        requestDeadlineMs = deadlineMs;
         pollIfSuspected();
     }
 
@@ -141,11 +150,40 @@ public final class FailureDetector {
                 || (host.isFollower() && context.getMonotonicMs() - notifiedAtMs <= NOTICE_LIFETIME_MS);
     }
 
-    private void pollIfSuspected() {
-        if (requestedPlan != null && context.getMonotonicMs() - requestedAtMs > REQUEST_LIFETIME_MS) {
+    /** Keeps the survey current for a switchover, and returns why this node could not start a candidacy now. */
+    Optional<String> prepareCandidacy() {
+        boolean wasPrepared = isPreparing();
+        preparedAtMs = context.getMonotonicMs();
+        if (!wasPrepared) {
+            survey.poll();
+        }
+        List<WitnessStatus> statuses = survey.getStatuses();
+        if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
+            return Optional.of("it reaches no seal quorum of witnesses");
+        }
+        return survey.hasCurrentRecord()
+                ? preconditions.findBlocker(PromotionPlan.createAutomatic(PromotionCause.SWITCHOVER), statuses)
+                : Optional.of("it reaches no coordinator that has a quorum");
+    }
+
+    private boolean isPreparing() {
+        return context.getMonotonicMs() - preparedAtMs <= PREPARATION_LIFETIME_MS;
+    }
+
+    /** Starts no further candidacy, because the process is about to stop. */
+    public void disableCandidacies() {
+        preconditions.markStopping();
+    }
+
+    private void dropExpiredRequest() {
+        if (context.getMonotonicMs() > requestDeadlineMs) {
             requestedPlan = null;
         }
-        if (requestedPlan != null || isPrimarySuspected()) {
+    }
+
+    private void pollIfSuspected() {
+        dropExpiredRequest();
+        if (requestedPlan != null || isPreparing() || isPrimarySuspected()) {
             survey.poll();
         } else {
             behindEvidence = false;
@@ -154,6 +192,7 @@ public final class FailureDetector {
     }
 
     private void evaluateSurvey() {
+        dropExpiredRequest();
         List<WitnessStatus> statuses = survey.getStatuses();
         if (statuses.stream()
                         .anyMatch(status -> LogSummaries.getEpochAt(
@@ -316,7 +355,7 @@ public final class FailureDetector {
         long silenceMs =
                 statuses.stream().mapToLong(WitnessStatus::getSilenceMs).min().orElse(0);
         long nowMs = context.getWallClockMs();
-        EpochStart start = EpochStart.newBuilder()
+        EpochStart.Builder start = EpochStart.newBuilder()
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
                 .setTrigger(plan.trigger())
@@ -328,13 +367,15 @@ public final class FailureDetector {
                 .setAttribution(plan.attribution())
                 .setTimeline(RecoveryTimeline.newBuilder()
                         .setLastHeartbeatAtMs(nowMs - silenceMs)
-                        .setDetectedAtMs(nowMs))
-                .build();
+                        .setDetectedAtMs(nowMs));
+        if (plan.trigger() == PromotionTrigger.OPERATOR_REQUEST) {
+            start.setSetPinned(!context.isInPreferredSite(context.getName()));
+        }
         return new Candidacy.Inputs(
                 record,
                 previous.getWitnessGroup(),
                 survey.getForcedEpoch(),
-                restores.addRestore(start, plan),
+                restores.addRestore(start.build(), plan),
                 survey.getStatusesByWitness());
     }
 }

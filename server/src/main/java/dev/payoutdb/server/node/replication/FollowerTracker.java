@@ -129,7 +129,9 @@ public final class FollowerTracker {
 
     public boolean isReporting(String follower) {
         Progress progress = followers.get(follower);
-        return progress != null && context.getMonotonicMs() - progress.receivedAtMs() <= REACHABLE_TIMEOUT_MS;
+        return progress != null
+                && !progress.report().getStopping()
+                && context.getMonotonicMs() - progress.receivedAtMs() <= REACHABLE_TIMEOUT_MS;
     }
 
     /** Returns the first reachable successor. Until they have had time to report, all count as reachable. */
@@ -144,6 +146,10 @@ public final class FollowerTracker {
                         .thenComparing(context::isInOwnSite)
                         .thenComparing(quarantine::isQuarantined))
                 .orElse(successors.isEmpty() ? "" : successors.getFirst());
+    }
+
+    public boolean isDeclaredLost(String site) {
+        return lostSites.contains(site);
     }
 
     public FollowerReport getReport(String follower) {

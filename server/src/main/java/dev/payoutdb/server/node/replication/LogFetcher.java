@@ -2,14 +2,18 @@ package dev.payoutdb.server.node.replication;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FetchReply;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -127,7 +131,7 @@ public final class LogFetcher {
 
     /** Uses any reply that continues the log, also a late one. */
     private void useReply(String source, Envelope envelope) {
-        FetchReply reply = envelope.getFetchReply();
+        FetchReply reply = removeCommittedChunks(envelope.getFetchReply());
         if (snapshotLoader.blocksFetches() || !reply.getPrevious().equals(context.getCommitted())) {
             return;
         }
@@ -181,5 +185,22 @@ public final class LogFetcher {
         snapshotLoader
                 .getDiscardGuard()
                 .recordSearch(reply.getSearchedEpoch(), context.getLog().getCommittedPosition());
+    }
+
+    /** The reply that a switchover sends unasked overlaps with the regular ones. */
+    private FetchReply removeCommittedChunks(FetchReply reply) {
+        LogPoint committed = context.getCommitted();
+        List<LogChunk> chunks = reply.getChunksList();
+        int index = Iterables.indexOf(
+                chunks,
+                chunk -> chunk.getEpoch() == committed.getEpoch()
+                        && Protos.getLastPosition(chunk) == committed.getPosition());
+        return index < 0
+                ? reply
+                : reply.toBuilder()
+                        .setPrevious(committed)
+                        .clearChunks()
+                        .addAllChunks(chunks.subList(index + 1, chunks.size()))
+                        .build();
     }
 }

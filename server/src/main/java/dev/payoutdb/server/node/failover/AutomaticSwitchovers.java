@@ -1,0 +1,196 @@
+package dev.payoutdb.server.node.failover;
+
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.Placement;
+import dev.payoutdb.core.proto.PromotionRequest;
+import dev.payoutdb.core.proto.PromotionTrigger;
+import dev.payoutdb.core.proto.SwitchoverRequest;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.commit.WitnessLink;
+import dev.payoutdb.server.node.commit.WitnessQuorum;
+import dev.payoutdb.server.node.replication.FollowerTracker;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** The switchovers that a primary starts by itself: before it stops, from a damaged state, and to the preferred site. */
+public final class AutomaticSwitchovers {
+    private static final long RETURN_CHECK_INTERVAL_MS = 500;
+    private static final long RETURN_RETRY_INTERVAL_MS = 5_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final Switchover switchover;
+    private final FollowerTracker followers;
+    private final WitnessQuorum quorum;
+    private long startedAtMs;
+    private long returnRetryAtMs = ShardContext.NEVER_MS;
+    private String returnFailure = "";
+    private int failedReturnCount;
+
+    public AutomaticSwitchovers(
+            ShardContext context, Scope scope, Switchover switchover, FollowerTracker followers, WitnessQuorum quorum) {
+        this.context = context;
+        this.scope = scope;
+        this.switchover = switchover;
+        this.followers = followers;
+        this.quorum = quorum;
+    }
+
+    public void startReturnChecks() {
+        startedAtMs = context.getMonotonicMs();
+        scope.repeat(RETURN_CHECK_INTERVAL_MS, this::returnIfDue);
+    }
+
+    /** Switches over to {@code follower}, which has found this primary degraded. */
+    public void receiveRequest(String follower, SwitchoverRequest request) {
+        if (request.getEpoch() == context.getState().getApplied().getEpoch()) {
+            switchover.begin(
+                    PromotionTrigger.DEGRADED,
+                    PromotionRequest.newBuilder()
+                            .setTarget(follower)
+                            .setAttribution(request.getAttribution())
+                            .build(),
+                    (_, _) -> {});
+        }
+    }
+
+    private void switchOver(PromotionTrigger trigger, String target, String reason, Consumer<String> onFailure) {
+        switchover.begin(
+                trigger,
+                PromotionRequest.newBuilder()
+                        .setTarget(target)
+                        .setAttribution(createAttribution(reason))
+                        .build(),
+                (code, message) -> {
+                    if (code == Code.PRECONDITION_FAILED) {
+                        onFailure.accept(message);
+                    }
+                });
+    }
+
+    private Attribution createAttribution(String reason) {
+        return Attribution.newBuilder()
+                .setActor(context.getName())
+                .setReason(reason)
+                .build();
+    }
+
+    /** Offers the role to the first successor that can catch up from the log, or else to the most advanced one. */
+    public void leaveDamagedState(String reason) {
+        long basePosition = context.getLog().getBase().getPosition();
+        ToLongFunction<String> getPosition = node ->
+                Math.min(basePosition, followers.getReport(node).getDurable().getPosition());
+        getReachableSuccessors().max(Comparator.comparingLong(getPosition)).ifPresent(target -> {
+            if (getPosition.applyAsLong(target) < basePosition) {
+                // It needs a snapshot, which a damaged state cannot give.
+                switchover.offerWithGap(PromotionTrigger.DAMAGED_STATE, target, createAttribution(reason));
+            } else {
+                switchOver(PromotionTrigger.DAMAGED_STATE, target, reason, _ -> {});
+            }
+        });
+    }
+
+    /**
+     * Offers the role to each follower in turn, and runs {@code onFailure} if none takes it. Those in this site come
+     * first, so that latency and a pin stay as they are.
+     */
+    public void leaveForShutdown(Runnable onFailure) {
+        leaveForShutdown(new HashSet<>(), onFailure);
+    }
+
+    private void leaveForShutdown(Set<String> triedNodes, Runnable onFailure) {
+        if (switchover.isInProgress()) {
+            scope.schedule(RETURN_CHECK_INTERVAL_MS, () -> leaveForShutdown(triedNodes, onFailure));
+            return;
+        }
+        getReachableSuccessors()
+                .filter(node -> !triedNodes.contains(node))
+                .max(Comparator.comparing(followers::isEligible).thenComparing(context::isInOwnSite))
+                .ifPresentOrElse(
+                        target -> {
+                            triedNodes.add(target);
+                            switchOver(
+                                    PromotionTrigger.SHUTDOWN,
+                                    target,
+                                    "The primary is stopping",
+                                    _ -> leaveForShutdown(triedNodes, onFailure));
+                        },
+                        onFailure);
+    }
+
+    private Stream<String> getReachableSuccessors() {
+        return context.getSuccessors(context.getName()).stream().filter(followers::isReachable);
+    }
+
+    private void returnIfDue() {
+        if (context.isInPreferredSite(context.getName())
+                || findReturnBlocker().isPresent()
+                || switchover.isInProgress()
+                || context.getMonotonicMs() < returnRetryAtMs) {
+            return;
+        }
+        List<String> targets = getReturnTargets();
+        switchOver(
+                PromotionTrigger.PREFERRED_SITE,
+                targets.get(failedReturnCount % targets.size()),
+                "The role returns to the preferred site",
+                failure -> {
+                    failedReturnCount++;
+                    returnFailure = failure;
+                    returnRetryAtMs = context.getMonotonicMs()
+                            + ReturnBackoff.scaleDelayMs(RETURN_RETRY_INTERVAL_MS, switchover.getExpiredOfferCount());
+                });
+    }
+
+    private List<String> getReturnTargets() {
+        return getReachableSuccessors()
+                .filter(context::isInPreferredSite)
+                .filter(followers::isEligible)
+                .toList();
+    }
+
+    private Optional<String> findReturnBlocker() {
+        if (context.getState().getHeader().hasPinnedBy()) {
+            return Optional.of("An operator has pinned the primary.");
+        } else if (!context.getState().getLedgers().areAllSignedOff()) {
+            return Optional.of("A ledger is not signed off.");
+        } else if (followers.isDeclaredLost(context.getPreferredSite())) {
+            return Optional.of("The preferred site is declared lost.");
+        } else if (getReturnTargets().isEmpty()) {
+            return Optional.of("The preferred site has no reachable, healthy node outside quarantine.");
+        } else if (!quorum.getLinks().stream()
+                .map(WitnessLink::getHealth)
+                .allMatch(witness -> witness.getReachable() && witness.getReadmitted())) {
+            return Optional.of("Not all three witnesses are readmitted.");
+        }
+        long delayMs = ReturnBackoff.computeDelayMs(
+                context.getSetting(Setting.RETURN_DELAY_MS),
+                context.getState().getLedgers().getAll().stream()
+                        .map(Ledger::getStart)
+                        .toList());
+        return context.getMonotonicMs() - startedAtMs < delayMs
+                ? Optional.of("The return is due %d s after the promotion.".formatted(delayMs / 1_000))
+                : Optional.empty();
+    }
+
+    public Placement getPlacement() {
+        Placement.Builder placement = Placement.newBuilder().setPreferredSite(context.getPreferredSite());
+        if (context.getState().getHeader().hasPinnedBy()) {
+            placement.setPinnedBy(context.getState().getHeader().getPinnedBy());
+        }
+        if (!context.isInPreferredSite(context.getName())) {
+            placement.setReturnBlocker(findReturnBlocker().orElse(returnFailure));
+        }
+        return placement.build();
+    }
+}
