@@ -11,6 +11,7 @@ import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.router.BatchingControl;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.ShardHints;
 import dev.payoutdb.server.router.SharedConnections;
 import dev.payoutdb.server.router.api.ApiConfig;
 import dev.payoutdb.server.router.api.ApiServer;
@@ -48,6 +49,7 @@ final class RouterService implements Service {
 
     private final List<LoopRuntime> runtimes = new ArrayList<>();
     private final List<Router> routers = new ArrayList<>();
+    private final ShardHints shardHints = new ShardHints();
     private final ProcessContext context;
     private final ApiServer api;
     private final Supplier<HealthMonitor> healthMonitor = Suppliers.memoize(this::startHealthMonitor);
@@ -109,7 +111,7 @@ final class RouterService implements Service {
     }
 
     private void startRouter(LoopRuntime runtime, Network network) {
-        Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network)));
+        Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network), shardHints));
         runtime.start(router::start);
         if (routers.isEmpty()) {
             RevocationSync revocations = new RevocationSync(runtime.getEnvironment(), api.getAuthenticator());

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,13 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class ClientRead {
     private final ReadDispatcher dispatcher;
     private final ShardMap shardMap;
+    private final ShardHints hints;
+    private final boolean usesHints;
     private final ReadOptions options;
     private final long arrivalNanos;
     private final double throttleDraw;
     private SessionToken replyToken;
     private String servedBy = "";
 
-    ClientRead(Environment environment, ReadDispatcher dispatcher, ReadOptions options) {
+    ClientRead(Environment environment, ReadDispatcher dispatcher, ShardHints hints, ReadOptions options) {
+        this.hints = hints;
+        this.usesHints = environment.getSetting(Setting.READ_CACHE_ENABLED) != 0;
         this.dispatcher = dispatcher;
         this.shardMap = environment.getTopology().getShardMap();
         this.options = options;
@@ -56,24 +61,33 @@ final class ClientRead {
             readPayoutOfAccount(key, accountId, callback);
             return;
         }
-        String accountHint = dispatcher.findAccountHint(key);
-        if (accountHint == null) {
+        int hintedShard = usesHints ? hints.findShard(key) : ShardHints.NO_SHARD;
+        if (hintedShard == ShardHints.NO_SHARD) {
             readPayoutThroughClaim(key, callback);
-            return;
+        } else {
+            readPayoutAtHint(key, hintedShard, callback);
         }
-        readPayoutOfAccount(key, accountHint, result -> {
-            if (result instanceof Result.Failure<StoredPayout> failure
-                    && failure.error().code() == ErrorCode.NOT_FOUND) {
-                readPayoutThroughClaim(key, callback);
+    }
+
+    /** A hint may be wrong. So an absence on its shard proves nothing, and the retry of a failed read does without it. */
+    private void readPayoutAtHint(String key, int shard, Consumer<Result<StoredPayout>> callback) {
+        Consumer<Result<StoredPayout>> onFailure = failure -> {
+            hints.removeShard(key);
+            callback.accept(failure);
+        };
+        dispatcher.submit(createRead(shard, ReadQuery.Kind.PAYOUT, key, "", onFailure, result -> {
+            if (result.getStatus() == ReadResult.Status.FOUND) {
+                callback.accept(new Result.Success<>(result.getPayouts(0)));
             } else {
-                callback.accept(result);
+                readPayoutThroughClaim(key, callback);
             }
-        });
+        }));
     }
 
     private void readPayoutThroughClaim(String key, Consumer<Result<StoredPayout>> callback) {
         ShardRead read = createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, result -> {
             if (result.getStatus() == ReadResult.Status.FOUND) {
+                hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
                 readPayoutOfAccount(key, result.getClaimAccountId(), callback);
             } else {
                 callback.accept(createNotFound("No payout has this idempotency key."));

@@ -87,7 +87,10 @@ final class ReadCache {
         ReadResult result = entry.result;
         boolean sameRow = read.kind == ReadQuery.Kind.ACCOUNT
                 ? result.hasAccount()
-                : !result.hasAccount() && getPayoutAccountId(result).equals(read.accountId);
+                : !result.hasAccount()
+                        && entry.shard == read.shard
+                        && (read.accountId.isEmpty()
+                                || getPayoutAccountId(result).equals(read.accountId));
         if (!sameRow || result.getCurrentEpoch() < directory.getEpoch(entry.shard)) {
             return false;
         }
@@ -99,22 +102,6 @@ final class ReadCache {
         }
         return read.maxStalenessMs == ShardRead.UNLIMITED
                 || nowNanos - entry.provenNanos <= 1_000 * read.convertLimitToUs(read.maxStalenessMs, nowNanos);
-    }
-
-    /**
-     * Returns the account of a payout that was read earlier, or null. It saves the lookup of the claim. It is a hint
-     * only, because a forced failover can discard a payout.
-     */
-    @Nullable
-    String findAccountHint(String idempotencyKey) {
-        int firstSlot = getSlot(idempotencyKey);
-        for (int slot = firstSlot; slot <= firstSlot + 1; slot++) {
-            Entry entry = findEntry(slot, idempotencyKey);
-            if (entry != null && !entry.result.hasAccount()) {
-                return getPayoutAccountId(entry.result);
-            }
-        }
-        return null;
     }
 
     private static String getPayoutAccountId(ReadResult result) {

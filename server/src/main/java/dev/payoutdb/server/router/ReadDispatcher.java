@@ -94,12 +94,6 @@ final class ReadDispatcher {
         this.hedges = metrics.counter("payoutdb.router.reads.hedged");
     }
 
-    /** See {@link ReadCache#findAccountHint}. */
-    @Nullable
-    String findAccountHint(String idempotencyKey) {
-        return cache.findAccountHint(idempotencyKey);
-    }
-
     int getPendingCount() {
         return pendingCount;
     }

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
@@ -16,6 +17,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,8 +44,15 @@ public final class Router {
     private final WriteDispatcher writes;
     private final ReadDispatcher reads;
     private final ControlClient control;
+    private final ShardHints hints;
 
     public Router(Environment loopEnvironment) {
+        this(loopEnvironment, new ShardHints());
+    }
+
+    /** Creates a router that shares {@code hints} with those of the process's other loops. */
+    public Router(Environment loopEnvironment, ShardHints hints) {
+        this.hints = hints;
         this.environment = loopEnvironment.withNetwork(new RelayNetwork(loopEnvironment.network()));
         this.directory = new NodeDirectory(environment, this::onPrimaryChanged);
         this.control = new ControlClient(environment, directory);
@@ -112,8 +121,19 @@ public final class Router {
                 token,
                 mergedShards.iterator(),
                 tokenErrors,
-                checkedToken -> new BatchWrite(environment, writes, checkedToken, payouts.size(), callback)
+                checkedToken -> new BatchWrite(
+                                environment, writes, checkedToken, payouts.size(), callback.andThen(this::recordShards))
                         .start(payouts, tokenErrors));
+    }
+
+    private void recordShards(BatchResponse<WrittenPayout> response) {
+        ShardMap shardMap = environment.getTopology().getShardMap();
+        for (Result<WrittenPayout> result : response.results()) {
+            if (result instanceof Result.Success<WrittenPayout>(WrittenPayout written)) {
+                PayoutEvidence evidence = written.payout().getEvidence();
+                hints.putShard(evidence.getIdempotencyKey(), shardMap.getAccountShard(evidence.getAccountId()));
+            }
+        }
     }
 
     /** A write carries one token entry, so a merged token's several entries for a shard are checked beforehand. */
@@ -144,7 +164,7 @@ public final class Router {
     }
 
     private ClientRead createRead(ReadOptions options) {
-        return new ClientRead(environment, reads, options);
+        return new ClientRead(environment, reads, hints, options);
     }
 
     /** Reads a payout. With {@code accountId}, a payout of another account is not found. */

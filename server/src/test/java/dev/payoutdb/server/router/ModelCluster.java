@@ -27,6 +27,7 @@ final class ModelCluster {
 
     final VirtualRuntime runtime;
     final Router router;
+    final ShardHints hints = new ShardHints();
     final List<ModelShard> shards = new ArrayList<>();
 
     ModelCluster(long seed, Map<Setting, Long> settings) {
@@ -39,7 +40,7 @@ final class ModelCluster {
         }
         Topology topology = new Topology("model", List.of("a", "a"), processes, false, settings);
         runtime = new VirtualRuntime(topology, seed);
-        router = new Router(runtime.createEnvironment(ROUTER));
+        router = new Router(runtime.createEnvironment(ROUTER), hints);
         router.start();
         for (int index = 0; index < 2; index++) {
             ModelShard shard = new ModelShard(runtime);
@@ -124,10 +125,11 @@ final class ModelCluster {
         return await(callback -> router.writePayouts(List.of(payouts), token, callback));
     }
 
-    /** Writes one payout, and returns the session's token. */
+    /** Writes one payout, and returns the session's token. Its first read needs its claim, as on another router. */
     SessionToken pay(String key, String accountId) {
         BatchResponse<WrittenPayout> response = write(NO_TOKEN, createPayout(key, accountId, 100));
         getValue(response.results().getFirst());
+        hints.removeShard(key);
         return response.token();
     }
 

@@ -206,7 +206,9 @@ final class ReadEvaluator {
         String key = firstKey;
         while (!key.isEmpty() && result.getPayoutsCount() < limit) {
             StoredPayout payout = state.findPayout(key);
-            if (payout == null || !payout.getEvidence().getAccountId().equals(accountId)) {
+            if (payout == null
+                    || !(accountId.isEmpty()
+                            || payout.getEvidence().getAccountId().equals(accountId))) {
                 break;
             }
             result.addPayouts(payout);
