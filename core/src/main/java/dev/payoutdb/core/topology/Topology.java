@@ -1,5 +1,6 @@
 package dev.payoutdb.core.topology;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class Topology {
         this.clusterId = clusterId;
         this.shardWitnessGroups = List.copyOf(shardWitnessGroups);
         this.manualSignOff = manualSignOff;
-        this.settings = Map.copyOf(settings);
+        this.settings = Maps.immutableEnumMap(settings);
         this.shardMap = new ShardMap(shardWitnessGroups.size());
         processes.forEach(process -> this.processes.put(process.name(), process));
         this.processesByKind = this.processes.values().stream()

@@ -49,9 +49,13 @@ public final class JsonValues {
         return LABELS.get(value.getDeclaringClass()).get(value.ordinal());
     }
 
-    /** Writes an RFC 3339 time, or null for 0. Its width is fixed, unlike that of the slower Instant.toString. */
     public static void writeTime(JsonGenerator json, String name, long epochMillis) throws IOException {
         json.writeFieldName(name);
+        writeTime(json, epochMillis);
+    }
+
+    /** Writes an RFC 3339 time, or null for 0. Its width is fixed, unlike that of the slower Instant.toString. */
+    public static void writeTime(JsonGenerator json, long epochMillis) throws IOException {
         if (epochMillis == 0) {
             json.writeNull();
         } else if (epochMillis < 0 || epochMillis >= YEAR_10000_MS) {

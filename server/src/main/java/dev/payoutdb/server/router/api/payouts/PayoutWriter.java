@@ -1,6 +1,8 @@
 package dev.payoutdb.server.router.api.payouts;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.google.common.base.Strings;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.PayoutOutcomes;
@@ -16,10 +18,34 @@ import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes payouts as JSON, with the account number masked. */
 public final class PayoutWriter {
     private static final int VISIBLE_CHARACTER_COUNT = 4;
+
+    // The names that every payout has are encoded once.
+    private static final SerializedString IDEMPOTENCY_KEY = new SerializedString("idempotency_key");
+    private static final SerializedString ACCOUNT_ID = new SerializedString("account_id");
+    private static final SerializedString CURRENCY = new SerializedString("currency");
+    private static final SerializedString STATE = new SerializedString("state");
+    private static final SerializedString ROUTING_NUMBER = new SerializedString("routing_number");
+    private static final SerializedString ACCOUNT_NUMBER = new SerializedString("account_number");
+    private static final SerializedString HOLDER_NAME = new SerializedString("holder_name");
+    private static final SerializedString LOCATION = new SerializedString("location");
+    private static final SerializedString AMOUNT_MINOR = new SerializedString("amount_minor");
+    private static final SerializedString VERSION = new SerializedString("version");
+    private static final SerializedString SHARD = new SerializedString("shard");
+    private static final SerializedString EPOCH = new SerializedString("epoch");
+    private static final SerializedString POSITION = new SerializedString("position");
+    private static final SerializedString REPLAYED = new SerializedString("replayed");
+    private static final SerializedString OWED = new SerializedString("owed");
+    private static final SerializedString DESTINATION = new SerializedString("destination");
+    private static final SerializedString GAP = new SerializedString("gap");
+    private static final SerializedString COMMIT = new SerializedString("commit");
+    private static final SerializedString CREATED_AT = new SerializedString("created_at");
+    private static final SerializedString UPDATED_AT = new SerializedString("updated_at");
+    private static final SerializedString RECEIPT_ID = new SerializedString("receipt_id");
 
     private final ShardMap shardMap;
 
@@ -36,29 +62,34 @@ public final class PayoutWriter {
     public void writeWritten(JsonGenerator json, WrittenPayout written) throws IOException {
         json.writeStartObject();
         writeFields(json, written.payout());
-        json.writeBooleanField("replayed", written.replayed());
+        json.writeFieldName(REPLAYED);
+        json.writeBoolean(written.replayed());
         json.writeEndObject();
     }
 
     public void writeFields(JsonGenerator json, StoredPayout payout) throws IOException {
         PayoutEvidence evidence = payout.getEvidence();
         int shard = shardMap.getAccountShard(evidence.getAccountId());
-        json.writeStringField("idempotency_key", evidence.getIdempotencyKey());
-        json.writeStringField("account_id", evidence.getAccountId());
-        json.writeNumberField("amount_minor", evidence.getAmountMinor());
-        json.writeStringField("currency", evidence.getCurrency());
+        writeString(json, IDEMPOTENCY_KEY, evidence.getIdempotencyKey());
+        writeString(json, ACCOUNT_ID, evidence.getAccountId());
+        writeNumber(json, AMOUNT_MINOR, evidence.getAmountMinor());
+        writeString(json, CURRENCY, evidence.getCurrency());
         writeBody(json, payout);
-        json.writeStringField("state", JsonValues.getLabel(payout.getState()));
-        json.writeNumberField("version", payout.getVersion());
-        JsonValues.writeOptionalString(json, "receipt_id", payout.getReceiptId());
-        JsonValues.writeTime(json, "created_at", payout.getCreatedAtMs());
-        JsonValues.writeTime(json, "updated_at", payout.getUpdatedAtMs());
-        json.writeObjectFieldStart("commit");
-        json.writeNumberField("shard", shard);
-        json.writeNumberField("epoch", payout.getCommitEpoch());
-        json.writeNumberField("position", payout.getCommitPosition());
+        writeString(json, STATE, JsonValues.getLabel(payout.getState()));
+        writeNumber(json, VERSION, payout.getVersion());
+        writeString(json, RECEIPT_ID, Strings.emptyToNull(payout.getReceiptId()));
+        json.writeFieldName(CREATED_AT);
+        JsonValues.writeTime(json, payout.getCreatedAtMs());
+        json.writeFieldName(UPDATED_AT);
+        JsonValues.writeTime(json, payout.getUpdatedAtMs());
+        json.writeFieldName(COMMIT);
+        json.writeStartObject();
+        writeNumber(json, SHARD, shard);
+        writeNumber(json, EPOCH, payout.getCommitEpoch());
+        writeNumber(json, POSITION, payout.getCommitPosition());
         json.writeEndObject();
-        json.writeBooleanField("owed", PayoutOutcomes.isOwed(payout));
+        json.writeFieldName(OWED);
+        json.writeBoolean(PayoutOutcomes.isOwed(payout));
         writeStringIfPresent(json, "pay_run_id", evidence.getPayRunId());
         writeStringIfPresent(json, "submitted_by", evidence.getSubmittedBy());
         writeLocation(json, payout, shard);
@@ -71,7 +102,8 @@ public final class PayoutWriter {
 
     private static void writeBody(JsonGenerator json, StoredPayout payout) throws IOException {
         if (payout.getBody().isEmpty()) {
-            json.writeNullField("destination");
+            json.writeFieldName(DESTINATION);
+            json.writeNull();
             if (!payout.getEvidence().getReplaces().isEmpty()) {
                 json.writeStringField("replaces", payout.getEvidence().getReplaces());
             }
@@ -79,22 +111,25 @@ public final class PayoutWriter {
         }
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), payout.getBody());
         Destination destination = request.getDestination();
-        json.writeObjectFieldStart("destination");
-        json.writeStringField("routing_number", destination.getRoutingNumber());
-        json.writeStringField("account_number", maskAccountNumber(destination.getAccountNumber()));
-        json.writeStringField("holder_name", destination.getHolderName());
+        json.writeFieldName(DESTINATION);
+        json.writeStartObject();
+        writeString(json, ROUTING_NUMBER, destination.getRoutingNumber());
+        writeString(json, ACCOUNT_NUMBER, maskAccountNumber(destination.getAccountNumber()));
+        writeString(json, HOLDER_NAME, destination.getHolderName());
         json.writeEndObject();
         PayoutJson.writeOptionalFields(json, request);
     }
 
     private static void writeLocation(JsonGenerator json, StoredPayout payout, int shard) throws IOException {
         if (payout.getGapStatus() == GapStatus.GAP_STATUS_UNSPECIFIED) {
-            json.writeStringField("location", "primary");
-            json.writeNullField("gap");
+            writeString(json, LOCATION, "primary");
+            json.writeFieldName(GAP);
+            json.writeNull();
             return;
         }
-        json.writeStringField("location", "gap_ledger");
-        json.writeObjectFieldStart("gap");
+        writeString(json, LOCATION, "gap_ledger");
+        json.writeFieldName(GAP);
+        json.writeStartObject();
         JsonValues.writeArray(
                 json,
                 "ledger_ids",
@@ -148,6 +183,17 @@ public final class PayoutWriter {
                 json, "amount_minor", !conflict.getCurrency().isEmpty(), conflict.getAmountMinor());
         JsonValues.writeOptionalString(json, "currency", conflict.getCurrency());
         json.writeEndObject();
+    }
+
+    private static void writeString(JsonGenerator json, SerializedString name, @Nullable String value)
+            throws IOException {
+        json.writeFieldName(name);
+        json.writeString(value);
+    }
+
+    private static void writeNumber(JsonGenerator json, SerializedString name, long value) throws IOException {
+        json.writeFieldName(name);
+        json.writeNumber(value);
     }
 
     private static void writeStringIfPresent(JsonGenerator json, String name, String value) throws IOException {
