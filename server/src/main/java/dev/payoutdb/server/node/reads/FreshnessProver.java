@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * after the witnesses have confirmed its epoch. A proof stays true across role changes, until the state is reloaded.
  */
 final class FreshnessProver {
-    private static final long DEMAND_INTERVAL_MS = 10;
+    private static final long DEMAND_INTERVAL_MS = 20;
     private static final long ACTIVE_INTERVAL_MS = 200;
     private static final long IDLE_INTERVAL_MS = 1_000;
     private static final long IDLE_AFTER_MS = 10_000;
