@@ -30,6 +30,7 @@ public final class GapDigests {
     public GapDigests(ShardContext context, Scope nodeScope) {
         this.context = context;
         settledBatches = new SettledBatches(
+                context.environment().loop(),
                 context.getState(),
                 () -> Math.min(requestedAfterPosition, context.getReplayPoint().getPosition()));
         scope = context.createScope();

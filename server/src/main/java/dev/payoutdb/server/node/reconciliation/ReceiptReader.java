@@ -1,6 +1,8 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
@@ -14,11 +16,11 @@ import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,12 +34,15 @@ final class ReceiptReader {
     private static final int MAX_ATTEMPTS_PER_PAGE = 3;
     private static final int SLICE_RECEIPTS = 4_000;
 
-    /** The most unprocessed pages of a store. Reading ahead keeps the round trips from adding to the processing time. */
-    private static final int MAX_QUEUED_STORE_PAGES = 8;
+    /** The unprocessed pages of a store, compressed. Reading ahead keeps the round trips from adding to the processing time. */
+    private static final int MAX_QUEUED_STORE_BYTES = 8 << 20;
 
     private static final int MAX_UNCOMMITTED_STORE_PAGES = 4;
     /** Scans run beside payouts, whose acknowledgements wait for each slice. */
     private static final int SCAN_SLICE_RECEIPTS = 500;
+
+    /** {@code receipts} parses the page once, on any thread. */
+    private record QueuedPage(ReceiptPage page, Supplier<List<Receipt>> receipts) {}
 
     private final ShardContext context;
     private final AdaptiveTimeout providerTimeout = new AdaptiveTimeout(Recovery.PROVIDER_TIMEOUT_MS);
@@ -60,18 +65,18 @@ final class ReceiptReader {
     }
 
     /** Hands the receipts of {@code page} to {@code onPage}, and runs {@code onDone} when there is room for more. */
-    private void processPage(ReceiptPage page, Consumer<List<Receipt>> onPage, Runnable onDone) {
+    private void processPage(QueuedPage queued, Consumer<List<Receipt>> onPage, Runnable onDone) {
+        ReceiptPage page = queued.page();
         recentPagePositions.add(appendedPosition);
         // A scan runs beside payouts, so only its current page may be uncommitted.
         long previousPosition = page.getCompressedPages().isEmpty() ? appendedPosition : recentPagePositions.element();
-        List<Receipt> receipts = new ArrayList<>();
-        Runnable parse = () -> receipts.addAll(ReceiptPages.readReceipts(page));
-
         Runnable next = () -> commitLog.awaitApplied(previousPosition, onDone);
         context.environment()
                 .loop()
                 .executeBlocking(
-                        parse, scope.guard(() -> processSlices(receipts, page.hasLogCursor(), 0, onPage, next)));
+                        queued.receipts()::get,
+                        scope.guard(
+                                () -> processSlices(queued.receipts().get(), page.hasLogCursor(), 0, onPage, next)));
     }
 
     private void processSlices(
@@ -97,9 +102,11 @@ final class ReceiptReader {
                 scope.guard(process));
     }
 
-    /** Reads the store of {@code gateway}. {@code onFinished} learns whether it was read to its end. */
-    void readStore(String gateway, ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
-        new Transfer(() -> gateway, onPage, (_, next) -> next.run(), onFinished).requestPage(read, 1);
+    /** Begins to read the store of {@code gateway}. The pages wait, up to a limit, for {@link Transfer#processPages}. */
+    Transfer openStore(String gateway, ReceiptRead read) {
+        Transfer transfer = new Transfer(() -> gateway, (_, next) -> next.run());
+        transfer.requestPage(read, 1);
+        return transfer;
     }
 
     /** Reads from the provider in force. {@code onFinished} learns whether every page was read. */
@@ -122,7 +129,9 @@ final class ReceiptReader {
         ReceiptRead addressedRead = read.toBuilder()
                 .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
                 .build();
-        new Transfer(this::selectGateway, onPage, onPageEnd, onFinished).requestPage(addressedRead, 1);
+        Transfer transfer = new Transfer(this::selectGateway, onPageEnd);
+        transfer.processPages(onPage, onFinished);
+        transfer.requestPage(addressedRead, 1);
     }
 
     /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */
@@ -133,32 +142,33 @@ final class ReceiptReader {
         return candidates.get(failureCount % candidates.size());
     }
 
-    private final class Transfer {
+    /** The pages of one read. */
+    final class Transfer {
         private final Supplier<String> gatewaySelector;
-
-        private final Consumer<List<Receipt>> onPage;
         private final BiConsumer<ReceiptPage, Runnable> onPageEnd;
-        private final Consumer<Boolean> onFinished;
+        private @Nullable Consumer<List<Receipt>> onPage;
+        private Consumer<Boolean> onFinished = _ -> {};
+        private long queuedBytes;
 
         /** The first is being processed. */
-        private final Deque<ReceiptPage> queuedPages = new ArrayDeque<>();
+        private final Deque<QueuedPage> queuedPages = new ArrayDeque<>();
 
         /** The next request, or the end of the transfer, which waits for the queue. */
         private @Nullable Runnable deferredAction;
 
-        Transfer(
-                Supplier<String> gatewaySelector,
-                Consumer<List<Receipt>> onPage,
-                BiConsumer<ReceiptPage, Runnable> onPageEnd,
-                Consumer<Boolean> onFinished) {
-            this.onPageEnd = onPageEnd;
+        private Transfer(Supplier<String> gatewaySelector, BiConsumer<ReceiptPage, Runnable> onPageEnd) {
             this.gatewaySelector = gatewaySelector;
-
-            this.onPage = onPage;
-            this.onFinished = onFinished;
+            this.onPageEnd = onPageEnd;
         }
 
-        void requestPage(ReceiptRead read, int attempt) {
+        /** Hands the receipts to {@code onPage}. {@code onFinished} learns whether every page was read. */
+        void processPages(Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
+            this.onPage = onPage;
+            this.onFinished = onFinished;
+            advanceQueue();
+        }
+
+        private void requestPage(ReceiptRead read, int attempt) {
             String gateway = gatewaySelector.get();
             boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
             long timeoutMs = read.hasStoredAfterPosition() ? Recovery.STORE_TIMEOUT_MS : providerTimeout.getTimeoutMs();
@@ -202,48 +212,63 @@ final class ReceiptReader {
                 scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
                 return;
             }
-            queuedPages.addLast(page);
+            queuedPages.addLast(new QueuedPage(page, Suppliers.memoize(() -> ReceiptPages.readReceipts(page))));
+            queuedBytes += page.getSerializedSize();
             if (queuedPages.size() == 1) {
                 processFirstPage();
             }
             boolean isStoreRead = read.hasStoredAfterPosition();
             if (page.getNextCursor().isEmpty()) {
-                awaitQueueBelow(
-                        1,
+                deferUntil(
+                        this::isDrained,
                         () -> commitLog.awaitApplied(
                                 isStoreRead ? appendedPosition : commitLog.getEndPosition(),
                                 () -> onFinished.accept(true)));
             } else {
-                awaitQueueBelow(
-                        isStoreRead ? MAX_QUEUED_STORE_PAGES : 1,
+                deferUntil(
+                        isStoreRead ? () -> queuedBytes < MAX_QUEUED_STORE_BYTES : this::isDrained,
                         () -> requestPage(
                                 read.toBuilder().setCursor(page.getNextCursor()).build(), 1));
             }
         }
 
-        private void awaitQueueBelow(int pageCount, Runnable action) {
-            if (queuedPages.size() < pageCount) {
+        private boolean isDrained() {
+            return onPage != null && queuedPages.isEmpty();
+        }
+
+        private void deferUntil(BooleanSupplier condition, Runnable action) {
+            if (condition.getAsBoolean()) {
                 deferredAction = null;
                 action.run();
             } else {
-                deferredAction = () -> awaitQueueBelow(pageCount, action);
+                deferredAction = () -> deferUntil(condition, action);
+            }
+        }
+
+        private void advanceQueue() {
+            processFirstPage();
+            if (deferredAction != null) {
+                deferredAction.run();
             }
         }
 
         private void processFirstPage() {
-            ReceiptPage page = queuedPages.getFirst();
+            if (onPage == null || queuedPages.isEmpty()) {
+                return;
+            }
+            QueuedPage first = queuedPages.getFirst();
             processPage(
-                    page,
+                    first,
                     onPage,
-                    () -> onPageEnd.accept(page, () -> {
-                        queuedPages.removeFirst();
-                        if (!queuedPages.isEmpty()) {
-                            processFirstPage();
-                        }
-                        if (deferredAction != null) {
-                            deferredAction.run();
-                        }
+                    () -> onPageEnd.accept(first.page(), () -> {
+                        queuedBytes -= queuedPages.removeFirst().page().getSerializedSize();
+                        advanceQueue();
                     }));
+            if (queuedPages.size() > 1) {
+                context.environment()
+                        .loop()
+                        .executeBlocking(Iterables.get(queuedPages, 1).receipts()::get, () -> {});
+            }
         }
 
         private void retryPage(String gateway, ReceiptRead read, int attempt) {
@@ -252,7 +277,7 @@ final class ReceiptReader {
             if (attempt < MAX_ATTEMPTS_PER_PAGE && (!isStoreRead || isPulling.test(gateway))) {
                 requestPage(read, attempt + 1);
             } else {
-                awaitQueueBelow(1, () -> onFinished.accept(false));
+                deferUntil(this::isDrained, () -> onFinished.accept(false));
             }
         }
     }

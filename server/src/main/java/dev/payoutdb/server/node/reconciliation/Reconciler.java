@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogPoint;
@@ -8,6 +9,7 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
@@ -97,6 +99,15 @@ public final class Reconciler implements StateListener {
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
     }
 
+    /** Is called before the tail is applied, so that the round trips for a gap without bodies overlap that. */
+    public void prepareSources(Leadership leadership) {
+        checkedSources.addAll(leadership.sealedLogs().keySet());
+        EpochStart start = leadership.epochStart();
+        if (start.getWholeThroughPosition() < commitLog.getEndPosition() - 1) {
+            stores.openStoresForBodies(start.getReplayPosition());
+        }
+    }
+
     /**
      * Starts the background work. {@link #reconcileLedgers} follows once the gateways are fenced.
      *
@@ -142,9 +153,7 @@ public final class Reconciler implements StateListener {
 
     private void recoverBodies(Runnable nextPhase) {
         recovery.transitionTo(Phase.RECOVERING_BODIES);
-        long discoveredAtMs = Math.max(
-                recovery.getSealedAtMs() + Recovery.WITNESS_DISCOVERY_TIMEOUT_MS,
-                recovery.getStartTimeMs(Phase.FENCING) + Recovery.FOLLOWER_DISCOVERY_TIMEOUT_MS);
+        long discoveredAtMs = recovery.getSealedAtMs() + Recovery.SOURCE_DISCOVERY_TIMEOUT_MS;
         Cancellable lastAttempt = scope.schedule(
                 Math.max(0, discoveredAtMs - context.getMonotonicMs()), () -> bodyRecovery.awaitSearches(nextPhase));
         bodyRecovery.awaitSearches(() -> {
@@ -190,8 +199,8 @@ public final class Reconciler implements StateListener {
         checkedSources.addAll(bodyRecovery.getReadSources());
         if (countUnresolved() > 0) {
             bodySources.stream()
-                    .filter(source -> !checkedSources.contains(source))
-                    .forEach(unreachableSources::add);
+                    .filter(source -> !bodyRecovery.getReadSources().contains(source))
+                    .forEach(source -> recordSource(source, false));
         }
         for (Ledger ledger : getUnreconciled()) {
             LOG.info(
@@ -212,6 +221,7 @@ public final class Reconciler implements StateListener {
     }
 
     private void recordSource(String source, boolean isChecked) {
+        (isChecked ? unreachableSources : checkedSources).remove(source);
         (isChecked ? checkedSources : unreachableSources).add(source);
     }
 

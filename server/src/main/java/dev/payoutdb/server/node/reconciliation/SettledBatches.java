@@ -1,18 +1,24 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.base.Suppliers;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.ReceiptDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The digests that the bank's receipts must have, for the closed batches after this node's replay point. They are computed while
@@ -22,18 +28,23 @@ import java.util.function.LongSupplier;
 final class SettledBatches implements StateListener {
     private static final long UNLIMITED = Long.MAX_VALUE;
 
-    /** {@code digest} is empty if the batch has no receipt. */
-    record SettledBatch(String gateway, OptionalLong digest) {}
+    /** {@code digest} is computed once, on any thread, and is empty if the batch has no receipt. */
+    record SettledBatch(String gateway, Supplier<OptionalLong> digest) {}
 
+    private record SettledPayout(PayoutEvidence evidence, String receiptId, boolean isDeclined) {}
+
+    private final EventLoop loop;
     private final ShardState state;
     private final LongSupplier floorPosition;
     private final NavigableMap<Long, SettledBatch> batchesByPosition = new TreeMap<>();
+    private final List<Supplier<OptionalLong>> unscheduledDigests = new ArrayList<>();
 
     /** Every closed batch after this position is in {@link #batchesByPosition}. */
     private long coveredAfterPosition;
 
     /** {@code floorPosition} supplies the position up to which no batch is needed. */
-    SettledBatches(ShardState state, LongSupplier floorPosition) {
+    SettledBatches(EventLoop loop, ShardState state, LongSupplier floorPosition) {
+        this.loop = loop;
         this.state = state;
         this.floorPosition = floorPosition;
         coveredAfterPosition =
@@ -54,24 +65,38 @@ final class SettledBatches implements StateListener {
             coveredAfterPosition = Math.max(coveredAfterPosition, outcome.getBatchPosition());
         } else {
             batchesByPosition.put(
-                    outcome.getBatchPosition(), new SettledBatch(batch.getGateway(), computeDigest(outcome)));
+                    outcome.getBatchPosition(),
+                    new SettledBatch(batch.getGateway(), prepareDigest(outcome.getReceiptsList())));
         }
     }
 
-    private OptionalLong computeDigest(BatchOutcome outcome) {
-        if (outcome.getReceiptsCount() == 0) {
+    /** Leaves the hashing to another thread, because applying the gap is a crash's critical path. */
+    private Supplier<OptionalLong> prepareDigest(List<Receipt> results) {
+        List<SettledPayout> payouts = new ArrayList<>(results.size());
+        for (Receipt result : results) {
+            StoredPayoutOrBuilder row = state.getPayoutView(result.getIdempotencyKey());
+            payouts.add(new SettledPayout(row.getEvidence(), row.getReceiptId(), PayoutRules.isDeclinedOnArrival(row)));
+        }
+        unscheduledDigests.add(Suppliers.memoize(() -> computeDigest(payouts)));
+        return unscheduledDigests.getLast();
+    }
+
+    private static OptionalLong computeDigest(List<SettledPayout> payouts) {
+        if (payouts.isEmpty()) {
             return OptionalLong.empty();
         }
         ReceiptDigest digest = new ReceiptDigest();
-        for (Receipt receipt : outcome.getReceiptsList()) {
-            StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
-            digest.addPayout(payout.getEvidence(), payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout));
-        }
+        payouts.forEach(payout -> digest.addPayout(payout.evidence(), payout.receiptId(), payout.isDeclined()));
         return OptionalLong.of(digest.computeValue());
     }
 
     @Override
     public void onApplied() {
+        if (!unscheduledDigests.isEmpty()) {
+            List<Supplier<OptionalLong>> digests = List.copyOf(unscheduledDigests);
+            unscheduledDigests.clear();
+            loop.executeBlocking(() -> digests.forEach(Supplier::get), () -> {});
+        }
         if (coveredAfterPosition == UNLIMITED) {
             coveredAfterPosition = state.getApplied().getPosition();
         }

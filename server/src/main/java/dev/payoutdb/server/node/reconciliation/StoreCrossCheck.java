@@ -32,12 +32,16 @@ import org.slf4j.LoggerFactory;
 final class StoreCrossCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StoreCrossCheck.class);
 
+    private record StoreRead(String gateway, long afterPosition, boolean includesBodies) {}
+
     private final ShardContext context;
     private final Scope scope;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
     private final GapDigests digests;
     private final Predicate<String> isGatewayPulling;
+
+    private final Map<StoreRead, ReceiptReader.Transfer> openedStores = new HashMap<>();
 
     StoreCrossCheck(
             ShardContext context,
@@ -54,10 +58,28 @@ final class StoreCrossCheck {
         this.isGatewayPulling = isGatewayPulling;
     }
 
+    /** Begins to read the receipts from which the gap after {@code replayPosition} may have to be reconstructed. */
+    void openStoresForBodies(long replayPosition) {
+        for (String gateway : context.getProcessNames(ProcessKind.GATEWAY)) {
+            StoreRead read = new StoreRead(gateway, replayPosition, true);
+            openedStores.put(read, openStore(read));
+        }
+    }
+
+    private ReceiptReader.Transfer openStore(StoreRead read) {
+        return reader.openStore(
+                read.gateway(),
+                ReceiptRead.newBuilder()
+                        .setStoredAfterPosition(read.afterPosition())
+                        .setIncludeBodies(read.includesBodies())
+                        .build());
+    }
+
     /** Checks the gaps of {@code ledgers}. {@code onFinished} learns, by gateway, whether its whole store was compared. */
     void checkGaps(List<Ledger> ledgers, GatewayFence.Result fence, Consumer<Map<String, Boolean>> onFinished) {
         Consumer<Map<String, Boolean>> finishCheck = results -> {
             digests.discardDigests();
+            openedStores.clear();
             onFinished.accept(results);
         };
         OptionalLong afterPosition = ledgers.stream()
@@ -115,10 +137,10 @@ final class StoreCrossCheck {
 
         private void addExpectedDigest(long position, SettledBatch batch) {
             List<BatchDigest> gatewayDigests = expectedDigests.computeIfAbsent(batch.gateway(), _ -> new ArrayList<>());
-            if (batch.digest().isPresent() && !fence.matchedPositions().contains(position)) {
+            if (batch.digest().get().isPresent() && !fence.matchedPositions().contains(position)) {
                 gatewayDigests.add(BatchDigest.newBuilder()
                         .setBatchPosition(position)
-                        .setDigest(batch.digest().getAsLong())
+                        .setDigest(batch.digest().get().getAsLong())
                         .build());
             }
         }
@@ -172,15 +194,12 @@ final class StoreCrossCheck {
         }
 
         private void verifyReceipts(String gateway) {
-            ReceiptRead read = ReceiptRead.newBuilder()
-                    .setStoredAfterPosition(afterPosition)
-                    .setIncludeBodies(needsBodies)
-                    .build();
-            reader.readStore(
-                    gateway,
-                    read,
-                    receipts -> verifier.verify(receipts, gateway),
-                    isComplete -> recordResult(gateway, isComplete));
+            openedStores
+                    .computeIfAbsent(
+                            new StoreRead(gateway, afterPosition, needsBodies), StoreCrossCheck.this::openStore)
+                    .processPages(
+                            receipts -> verifier.verify(receipts, gateway),
+                            isComplete -> recordResult(gateway, isComplete));
         }
 
         private void recordResult(String gateway, boolean isComplete) {

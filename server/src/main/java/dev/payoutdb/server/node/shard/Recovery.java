@@ -59,11 +59,8 @@ public final class Recovery {
     /** SEALING: how long a forced failover waits for logs. */
     public static final long FORCED_SURVEY_MS = 1_500;
 
-    /** RECOVERING_BODIES: how long after the seal missing bodies wait for a witness to answer. */
-    public static final long WITNESS_DISCOVERY_TIMEOUT_MS = 700;
-
-    /** RECOVERING_BODIES: how long after CONFIGURING they wait for a follower's first report. */
-    public static final long FOLLOWER_DISCOVERY_TIMEOUT_MS = 150;
+    /** RECOVERING_BODIES: how long after the seal missing bodies wait for a first message of each witness and follower. */
+    public static final long SOURCE_DISCOVERY_TIMEOUT_MS = 700;
 
     /** RECOVERING_BODIES: the silence of a source after which the next one is searched. */
     public static final long NEXT_SOURCE_SILENCE_MS = 1_000;
