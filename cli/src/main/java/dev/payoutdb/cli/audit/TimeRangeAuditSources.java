@@ -5,7 +5,6 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.ProviderClient.Receipt;
 import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.Payout;
-import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.TimeRange;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,9 +71,9 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range) implements A
         for (Instant middle = low;
                 Duration.between(low, high).compareTo(LOG_ORDER_TOLERANCE) > 0;
                 middle = low.plus(Duration.between(low, high).dividedBy(2))) {
-            Optional<Payout> payout = operator.listPayouts(0, PayoutState.PAID, new TimeRange(middle, high))
+            Optional<Payout> payout = operator.listPayouts(0, null, new TimeRange(middle, high))
                     .findFirst()
-                    .filter(found -> wasReceivedBefore(found, limit));
+                    .filter(found -> found.receiptId() != null && wasReceivedBefore(found, limit));
             if (payout.isPresent()) {
                 receiptId = payout.get().receiptId();
                 low = payout.get().createdAt();

@@ -39,6 +39,7 @@ import dev.payoutdb.server.node.replication.FollowerTracker;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
@@ -283,10 +284,21 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIfTokenReached(
                         request,
                         reply,
-                        () -> listingQueue.add(scope.guard(() -> reply.accept(listings.list(request)))));
+                        () -> listingQueue.addAsynchronous(onComplete -> listPage(request, reply, onComplete)));
             default -> runIfTokenReached(request, reply, () -> reply.accept(listings.list(request)));
         }
         return true;
+    }
+
+    /** Another thread reads the rows, because those of an old page are each a read of the disk. */
+    private void listPage(AdminRequest request, Consumer<AdminReply.Builder> reply, Runnable onComplete) {
+        Runnable sendPage = scope.guard(() -> {
+            reply.accept(listings.list(request));
+            onComplete.run();
+        });
+        scope.guard(() -> ReadAhead.runWithPayouts(
+                        context.environment().loop(), state, listings.listCandidateKeys(request), sendPage))
+                .run();
     }
 
     private void runIfTokenReached(AdminRequest request, Consumer<AdminReply.Builder> reply, Runnable task) {

@@ -30,6 +30,7 @@ import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists a primary's ledgers, payouts and operator actions. One page does a bounded amount of work. */
 public final class AdminListings {
@@ -58,6 +59,27 @@ public final class AdminListings {
                         AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the operation."));
         }
         return reply;
+    }
+
+    /** Returns the keys of the payouts that {@link #list} would now read for a listing of payouts or changes. */
+    public List<String> listCandidateKeys(AdminRequest request) {
+        if (!state.isReadable()) {
+            return List.of();
+        }
+        PayoutListing payouts = request.getListPayouts();
+        ChangeListing changes = request.getListChanges();
+        List<IndexEntry> entries = List.of();
+        if (request.hasListPayouts()) {
+            entries = scanCandidates(
+                    payouts,
+                    state.getLedgers().find(payouts.getLedgerEpoch()),
+                    payouts.getAfterPosition(),
+                    getCandidateCount(payouts.getLimit()));
+        } else if (changes.getLimit() > 0) {
+            entries =
+                    state.getChanges().scanChanges(findSurvivingIndex(changes), getCandidateCount(changes.getLimit()));
+        }
+        return entries.stream().map(IndexEntry::idempotencyKey).toList();
     }
 
     private void listUnexplainedReceipts(UnexplainedReceiptListing listing, AdminReply.Builder reply) {
@@ -101,30 +123,10 @@ public final class AdminListings {
             reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
             return;
         }
-        ListingPlan plan =
-                ledger == null ? createShardPlan(listing) : ListingPlan.createForLedger(listing, ledger.toStored());
-        long throughPosition = listing.hasThroughPosition() ? listing.getThroughPosition() : Long.MAX_VALUE;
         long position = listing.getAfterPosition();
-        if (ledger != null) {
-            position = Math.max(position, ledger.getStart().getReplayPosition());
-            throughPosition = Math.min(
-                    throughPosition, ledger.isForced() ? ledger.getLastBodyPosition() : ledger.getEndPosition());
-        } else if (listing.hasCreatedSinceMs() || listing.hasCreatedBeforeMs()) {
-            Optional<PositionRange> range = state.getHistoryIndexes()
-                    .getCreationTimes()
-                    .narrowRange(
-                            new PositionRange(position, throughPosition),
-                            listing.getCreatedSinceMs(),
-                            ListingPlan.getCreatedBeforeMs(listing));
-            if (range.isEmpty()) {
-                return;
-            }
-            position = range.get().afterPosition();
-            throughPosition = range.get().throughPosition();
-        }
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
         long byteCount = 0;
-        for (IndexEntry entry : scanIndexes(listing, plan, position, throughPosition, MAX_PAGE_ROWS)) {
+        for (IndexEntry entry : scanCandidates(listing, ledger, position, getCandidateCount(limit))) {
             position = entry.position();
             StoredPayout payout = state.getPayout(entry.idempotencyKey());
             long listedPosition = ledger == null
@@ -142,9 +144,41 @@ public final class AdminListings {
                 }
             }
         }
-        if (!scanIndexes(listing, plan, position, throughPosition, 1).isEmpty()) {
+        if (!scanCandidates(listing, ledger, position, 1).isEmpty()) {
             reply.setNextPosition(position);
         }
+    }
+
+    /** A small page still reads enough rows that a filter with few matches needs few requests. */
+    private static int getCandidateCount(int limit) {
+        return Math.clamp(limit, MAX_PAGE_ROWS / 4, MAX_PAGE_ROWS);
+    }
+
+    /** Returns the next index entries that may match {@code listing}, and none only at the end. */
+    private List<IndexEntry> scanCandidates(
+            PayoutListing listing, @Nullable Ledger ledger, long afterPosition, int limit) {
+        ListingPlan plan =
+                ledger == null ? createShardPlan(listing) : ListingPlan.createForLedger(listing, ledger.toStored());
+        long throughPosition = listing.hasThroughPosition() ? listing.getThroughPosition() : Long.MAX_VALUE;
+        long position = afterPosition;
+        if (ledger != null) {
+            position = Math.max(position, ledger.getStart().getReplayPosition());
+            throughPosition = Math.min(
+                    throughPosition, ledger.isForced() ? ledger.getLastBodyPosition() : ledger.getEndPosition());
+        } else if (listing.hasCreatedSinceMs() || listing.hasCreatedBeforeMs()) {
+            Optional<PositionRange> range = state.getHistoryIndexes()
+                    .getCreationTimes()
+                    .narrowRange(
+                            new PositionRange(position, throughPosition),
+                            listing.getCreatedSinceMs(),
+                            ListingPlan.getCreatedBeforeMs(listing));
+            if (range.isEmpty()) {
+                return List.of();
+            }
+            position = range.get().afterPosition();
+            throughPosition = range.get().throughPosition();
+        }
+        return scanIndexes(listing, plan, position, throughPosition, limit);
     }
 
     private static void countPayRun(PayoutListing listing, StoredPayout payout, AdminReply.Builder reply) {
@@ -174,7 +208,7 @@ public final class AdminListings {
         long endIndex = ChangeIndex.getEndIndex(state.getApplied().getPosition());
         long index = listing.getLimit() == 0 ? endIndex : Math.min(findSurvivingIndex(listing), endIndex);
         long byteCount = 0;
-        for (IndexEntry entry : state.getChanges().scanChanges(index, MAX_PAGE_ROWS)) {
+        for (IndexEntry entry : state.getChanges().scanChanges(index, getCandidateCount(listing.getLimit()))) {
             index = entry.position();
             StoredPayout payout = state.getPayout(entry.idempotencyKey());
             if (ChangeIndex.isCurrent(entry, payout)) {

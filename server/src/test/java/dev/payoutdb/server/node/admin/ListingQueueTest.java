@@ -31,6 +31,20 @@ class ListingQueueTest {
     }
 
     @Test
+    void waitsForAnAsynchronousListing() {
+        List<Runnable> completions = new ArrayList<>();
+        queue.addAsynchronous(completions::add);
+        addListing("next");
+        loop.runTurn();
+        loop.runTurn();
+        assertThat(served).isEmpty();
+
+        completions.getFirst().run();
+        loop.runTurn();
+        assertThat(served).containsExactly("next");
+    }
+
+    @Test
     void dropsListingsThatRouterNoLongerAwaits() {
         addListing("expired");
         loop.nowNanos += TimeUnit.SECONDS.toNanos(6);
