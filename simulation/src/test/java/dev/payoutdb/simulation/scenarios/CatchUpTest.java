@@ -261,7 +261,12 @@ class CatchUpTest extends Scenario {
     void keepsTheReplayPointWhenAPowerCutLeavesTheCaughtUpState(long seed) {
         start(seed, new ClusterConfig().set(Setting.STATE_GENERATION_BYTES, 1).set(Setting.STATE_FLUSH_POSITIONS, 1));
         List<String> keys = writeGap();
+        List<Packet> pages = recordPackets(matchTo(standby, MessageCase.CHUNK_PAGE));
+        // The fsync of the replay point is slow, and the state's write is not.
+        standby.getLoop().setDiskDelayMs(300);
         firstPrimary.cutPower();
+        runUntil("a witness sends the gap", () -> !pages.isEmpty());
+        standby.getLoop().setDiskDelayMs(0);
         runUntil(
                 "the standby flushes a payout of the gap",
                 () -> new ShardState(standby.getStore().copyDurable(), ClusterConfig.CLUSTER_ID, 0)

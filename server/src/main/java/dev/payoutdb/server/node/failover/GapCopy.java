@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the records that replication has not delivered into this node's log, with their bodies, each part from the
- * nearest source that has it. Those that are known to be committed are applied as they arrive, as a follower's are. The
- * copy waits for the disk, and never for the state.
+ * nearest source that has it. Those that are known to be committed are applied as they arrive, as a follower's are. Reading,
+ * writing the log and applying it overlap.
  */
 final class GapCopy {
     private static final Logger LOG = LoggerFactory.getLogger(GapCopy.class);
@@ -38,6 +38,8 @@ final class GapCopy {
     /** The log equals the plan's evidence up to here. */
     private long copiedPosition;
 
+    private int pendingSyncCount;
+
     GapCopy(ShardContext context, Scope scope, Runnable onProgress) {
         this.onProgress = onProgress;
         this.context = context;
@@ -54,7 +56,7 @@ final class GapCopy {
         setPlan(catchUpPlan);
         if (continuesCommittedLog()) {
             copiedPosition = log.findEndOfWholeChunks(log.getCommittedPosition(), findCommonPosition());
-            commitWhenDurable();
+            syncReplayPoint();
             readNextSource();
         }
     }
@@ -97,6 +99,8 @@ final class GapCopy {
             long endPosition = Math.min(
                     plan.evidence().getEndPosition(), LogSummaries.findCommonPosition(source.log(), plan.evidence()));
             if (source.log().getBase().getPosition() <= copiedPosition && endPosition > copiedPosition) {
+                // Its fsync overlaps the request.
+                limitReplayPoint();
                 unreadSources.remove(source);
                 read = new SourceRead(source.name());
                 read.start(source.fence().toBuilder()
@@ -121,7 +125,7 @@ final class GapCopy {
             return;
         }
         copiedPosition = Math.clamp(copiedPosition, log.getCommittedPosition(), findCommonPosition());
-        context.getReplayPoint().limitTo(copiedPosition);
+        limitReplayPoint();
         for (LogChunk chunk : chunks) {
             if (chunk.getFirstPosition() != copiedPosition + 1) {
                 continue;
@@ -136,18 +140,28 @@ final class GapCopy {
                 copiedPosition = last.getPosition();
             }
         }
-        commitWhenDurable();
+        commitWholeChunks();
+    }
+
+    private void limitReplayPoint() {
+        if (context.getReplayPoint().limitTo(copiedPosition)) {
+            syncReplayPoint();
+        }
     }
 
     /** If a state that has applied copied chunks reached its disk first, a power cut could lose the replay point. */
-    private void commitWhenDurable() {
-        long position = Math.min(copiedPosition, plan.committedPosition());
-        context.logStore().sync(scope.guard(() -> commitWholeChunks(position)));
+    private void syncReplayPoint() {
+        pendingSyncCount++;
+        context.logStore().sync(scope.guard(() -> {
+            pendingSyncCount--;
+            commitWholeChunks();
+        }));
     }
 
     /** Stops at a chunk without bodies. Its payouts would look sendable, and only an epoch start can mark them. */
-    private void commitWholeChunks(long position) {
-        if (position > log.getCommittedPosition() && continuesCommittedLog()) {
+    private void commitWholeChunks() {
+        long position = Math.min(copiedPosition, plan.committedPosition());
+        if (pendingSyncCount == 0 && position > log.getCommittedPosition() && continuesCommittedLog()) {
             long matchingPosition = Math.min(position, findCommonPosition());
             context.stateMachine().expectPromotion();
             context.stateMachine()

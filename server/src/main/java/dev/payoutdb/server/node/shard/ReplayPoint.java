@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.shard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.NodeMetadata;
 import dev.payoutdb.storage.log.ShardLog;
@@ -24,12 +25,15 @@ public final class ReplayPoint {
         return metadata.hasReplayPosition() ? Math.min(metadata.getReplayPosition(), endPosition) : endPosition;
     }
 
-    /** Must precede the storing of any chunk after {@code position} that does not come from a primary. */
-    public void limitTo(long position) {
+    /** Must precede the storing of any chunk after {@code position} that does not come from a primary. Returns whether it wrote. */
+    @CanIgnoreReturnValue
+    public boolean limitTo(long position) {
         NodeMetadata metadata = readMetadata();
-        if (!metadata.hasReplayPosition() || position < metadata.getReplayPosition()) {
+        boolean isLower = !metadata.hasReplayPosition() || position < metadata.getReplayPosition();
+        if (isLower) {
             writeMetadata(metadata.toBuilder().setReplayPosition(position));
         }
+        return isLower;
     }
 
     /** Records that a primary has delivered the log up to {@code position}, or has found that this node lacks none of it. */
