@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.GrantRequest;
 import dev.payoutdb.core.proto.RecorderId;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
+import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,13 +51,13 @@ final class WriteGrants {
     /** The gates that have not ended, oldest first. */
     private final List<Gate> gates = new ArrayList<>();
 
-    private long nextRequestId;
+    private final RequestIds requestIds;
 
     WriteGrants(Environment environment, RecorderDirectory directory, List<ShardPuller> pullers) {
         this.environment = environment;
         this.directory = directory;
         this.pullers = pullers;
-        this.nextRequestId = environment.createRandomId();
+        this.requestIds = new RequestIds(environment.createRandomId());
         this.turnDurations = Timer.builder("payoutdb.gateway.grant.to.write")
                 .description("Time from a submission's last grant request until it is written")
                 .register(environment.metrics());
@@ -191,7 +192,7 @@ final class WriteGrants {
 
         private void sendGrantRequest() {
             stage = Stage.AWAITING_GRANT;
-            requestId = nextRequestId++;
+            requestId = requestIds.takeId();
             requestedAtNanos = environment.loop().nanoTime();
             timeoutAtMs = environment.loop().monotonicMillis() + GRANT_TIMEOUT_MS;
             GrantRequest.Builder request = GrantRequest.newBuilder()

@@ -1,13 +1,14 @@
 package dev.payoutdb.server.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.runtime.EventLoop;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Function;
 
 /**
@@ -22,42 +23,43 @@ public final class ChunkReadQueue {
 
     private record OpenRead(Envelope request, ChunkRead remaining, Function<ChunkRead, ChunkPage> pageReader) {}
 
-    private final EventLoop loop;
+    private final YieldingQueue<Reader> turns;
     private final Messenger messenger;
-    private final SequencedMap<Reader, OpenRead> reads = new LinkedHashMap<>();
+    private final Map<Reader, OpenRead> reads = new HashMap<>();
 
     public ChunkReadQueue(EventLoop loop, Messenger messenger) {
-        this.loop = loop;
+        turns = new YieldingQueue<>(loop::schedule, 1, this::servePage);
         this.messenger = messenger;
     }
 
     /** Queues {@code request}. {@code pageReader} returns the first page of what remains of it. */
     public void add(String peer, Envelope request, Function<ChunkRead, ChunkPage> pageReader) {
-        if (reads.isEmpty()) {
-            loop.schedule(0, this::servePage);
-        }
         ChunkRead read = request.getChunkRead();
-        reads.put(new Reader(peer, request.getShard(), read.getContent()), new OpenRead(request, read, pageReader));
+        queueRead(new Reader(peer, request.getShard(), read.getContent()), new OpenRead(request, read, pageReader));
     }
 
-    private void servePage() {
-        Map.Entry<Reader, OpenRead> first = reads.pollFirstEntry();
-        OpenRead read = first.getValue();
+    private void queueRead(Reader reader, OpenRead read) {
+        if (reads.put(reader, read) == null) {
+            turns.deferItem(reader);
+        }
+    }
+
+    /** Returns the cost of the page, which is a whole turn. */
+    private int servePage(Reader reader) {
+        OpenRead read = requireNonNull(reads.remove(reader));
         ChunkPage page = read.pageReader().apply(read.remaining());
         int pagesLeft = Math.clamp(read.remaining().getMaxPageCount(), 1, MAX_PAGE_COUNT) - 1;
         boolean isLast = page.getLast() || pagesLeft == 0;
         messenger.send(
-                first.getKey().peer(),
+                reader.peer(),
                 Protos.createReply(read.request()).setChunkPage(page.toBuilder().setLast(isLast)));
         if (!isLast) {
             ChunkRead remaining = read.remaining().toBuilder()
                     .setAfterPosition(page.getThroughPosition())
                     .setMaxPageCount(pagesLeft)
                     .build();
-            reads.put(first.getKey(), new OpenRead(read.request(), remaining, read.pageReader()));
+            queueRead(reader, new OpenRead(read.request(), remaining, read.pageReader()));
         }
-        if (!reads.isEmpty()) {
-            loop.schedule(0, this::servePage);
-        }
+        return 1;
     }
 }

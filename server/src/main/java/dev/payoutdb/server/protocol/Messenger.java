@@ -18,14 +18,14 @@ public final class Messenger {
     private final Map<Long, Subscription> subscriptions = new HashMap<>();
     private final Map<String, Long> lastReplyAtMs = new HashMap<>();
     private final long incarnation;
-    private long nextRequestId;
+    private final RequestIds requestIds;
 
     /** Creates a messenger that gives {@code localReceiver} the messages that the process sends to itself. */
     public Messenger(Environment environment, Network.Receiver localReceiver) {
         this.environment = environment;
         this.localReceiver = localReceiver;
         incarnation = environment.createRandomId();
-        nextRequestId = incarnation;
+        requestIds = new RequestIds(incarnation);
     }
 
     /** Returns a number that is random at each start of the process. */
@@ -49,7 +49,7 @@ public final class Messenger {
 
     /** Subscribes to the replies of {@code peer} to a request that {@code sender} sends, or has sent, with the given ID. */
     public Cancellable subscribe(String peer, LongConsumer sender, Consumer<Envelope> onReply) {
-        long requestId = nextRequestId++;
+        long requestId = requestIds.takeId();
         subscriptions.put(requestId, new Subscription(peer, onReply));
         sender.accept(requestId);
         return () -> subscriptions.remove(requestId);

@@ -13,6 +13,7 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.protocol.RequestIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ final class ControlClient {
         /** The reason that the last refusal gave. */
         String refusalMessage = "";
 
-        private final List<Long> requestIds = new ArrayList<>();
+        private final List<Long> attemptIds = new ArrayList<>();
         private final Consumer<Result<T>> callback;
         private Cancellable timeout = () -> {};
         private Cancellable retry = () -> {};
@@ -65,8 +66,8 @@ final class ControlClient {
         }
 
         void send(String peer, Envelope.Builder envelope) {
-            long requestId = nextRequestId++;
-            requestIds.add(requestId);
+            long requestId = requestIds.takeId();
+            attemptIds.add(requestId);
             calls.put(requestId, this);
             environment
                     .network()
@@ -81,7 +82,7 @@ final class ControlClient {
         void finish(Result<T> result) {
             timeout.cancel();
             retry.cancel();
-            requestIds.forEach(calls::remove);
+            attemptIds.forEach(calls::remove);
             callback.accept(result);
         }
     }
@@ -89,14 +90,14 @@ final class ControlClient {
     private final Environment environment;
     private final NodeDirectory directory;
     private final Map<Long, Call<?>> calls = new HashMap<>();
-    private long nextRequestId;
+    private final RequestIds requestIds;
     /** Counts unanswered attempts, so that the next call begins with the coordinator that last answered. */
     private int coordinatorOffset;
 
     ControlClient(Environment environment, NodeDirectory directory) {
         this.environment = environment;
         this.directory = directory;
-        this.nextRequestId = environment.createRandomId();
+        this.requestIds = new RequestIds(environment.createRandomId());
     }
 
     void receiveReply(Envelope reply) {

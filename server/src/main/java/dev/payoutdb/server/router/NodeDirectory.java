@@ -13,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.RelayNetwork;
+import dev.payoutdb.server.protocol.RequestIds;
 import dev.payoutdb.server.protocol.StatusPolls;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +61,7 @@ final class NodeDirectory {
     private Map<String, NodeState> nodesByName = new HashMap<>();
     private Topology topology;
     private String ownSite = "";
-    private long nextRequestId;
+    private final RequestIds requestIds;
 
     /** {@code onPrimaryChanged} receives a shard that has a new primary, or whose primary may now accept writes. */
     NodeDirectory(Environment environment, IntConsumer onPrimaryChanged) {
@@ -68,7 +69,7 @@ final class NodeDirectory {
         this.loop = environment.loop();
         this.onPrimaryChanged = onPrimaryChanged;
         this.topology = environment.getTopology();
-        this.nextRequestId = environment.createRandomId();
+        this.requestIds = new RequestIds(environment.createRandomId());
         for (int shard = 0; shard < topology.getShardCount(); shard++) {
             shards.add(new ShardEntry());
         }
@@ -209,7 +210,7 @@ final class NodeDirectory {
     }
 
     private long sendStatusQuery(int shard, String path, StatusQuery query) {
-        long requestId = nextRequestId++;
+        long requestId = requestIds.takeId();
         Envelope.Builder envelope = Envelope.newBuilder().setShard(shard).setRequestId(requestId);
         environment.network().send(path, envelope.setStatusQuery(query).build());
         return requestId;

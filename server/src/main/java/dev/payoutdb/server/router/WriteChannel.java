@@ -6,9 +6,11 @@ import dev.payoutdb.core.proto.ClaimReply;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.proto.WriteStatus;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.protocol.RelayNetwork;
+import dev.payoutdb.server.protocol.RequestIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -73,19 +75,21 @@ final class WriteChannel {
 
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
-    private long nextRequestId;
-    private boolean flushScheduled;
-    private boolean tickScheduled;
+    private final RequestIds requestIds;
+    private final CoalescingTimer flushTimer;
+    private final CoalescingTimer tickTimer;
 
     WriteChannel(Environment environment, NodeDirectory directory, ShardOutages outages, int shard, WriteStage stage) {
         this.outages = outages;
         this.environment = environment;
         this.loop = environment.loop();
+        tickTimer = new CoalescingTimer(loop::schedule);
+        flushTimer = new CoalescingTimer(loop::schedule);
         this.directory = directory;
         this.shard = shard;
         this.stage = stage;
 
-        this.nextRequestId = environment.createRandomId();
+        this.requestIds = new RequestIds(environment.createRandomId());
     }
 
     WriteStage getStage() {
@@ -100,12 +104,8 @@ final class WriteChannel {
     }
 
     private void scheduleFlush() {
-        if (!queues.isEmpty() && !flushScheduled) {
-            flushScheduled = true;
-            loop.schedule(0, () -> {
-                flushScheduled = false;
-                sendQueuedRuns();
-            });
+        if (!queues.isEmpty()) {
+            flushTimer.schedule(0, this::sendQueuedRuns);
         }
     }
 
@@ -154,7 +154,7 @@ final class WriteChannel {
             finishRuns(runs);
             return;
         }
-        long requestId = nextRequestId++;
+        long requestId = requestIds.takeId();
         Batch batch = new Batch(
                 runs, writes, stage.createRequest(writes).setShard(shard).setRequestId(requestId));
         inFlight.put(requestId, batch);
@@ -183,10 +183,8 @@ final class WriteChannel {
     }
 
     private void scheduleTick() {
-        if (!tickScheduled && !isIdle()) {
-            tickScheduled = true;
-            loop.schedule(TICK_MS, () -> {
-                tickScheduled = false;
+        if (!isIdle()) {
+            tickTimer.schedule(TICK_MS, () -> {
                 if (outages.isDown(shard)) {
                     listOpenWrites().forEach(write -> write.owner.refuseWrite(write, shard));
                 }

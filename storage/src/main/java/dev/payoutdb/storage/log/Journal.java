@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Disk;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.nio.ByteBuffer;
@@ -81,7 +82,7 @@ final class Journal {
     /** The end of the last empty write. */
     private long emptyWriteEndAddress;
 
-    private boolean idleCheckScheduled;
+    private final CoalescingTimer idleCheckTimer;
     private boolean flushing;
     private boolean closed;
 
@@ -93,6 +94,7 @@ final class Journal {
             long endAddress,
             SegmentListener segmentListener) {
         this.loop = loop;
+        idleCheckTimer = new CoalescingTimer(loop::schedule);
         this.segmentBytes = segmentBytes;
         this.segments = segments;
         this.segmentListener = segmentListener;
@@ -249,13 +251,11 @@ final class Journal {
 
     /** Only a later write proves that a write is complete. Without one, damage in it would be taken for a torn write. */
     private void scheduleIdleCheck() {
-        if (idleCheckScheduled || endAddress == emptyWriteEndAddress) {
+        if (idleCheckTimer.isScheduled() || endAddress == emptyWriteEndAddress) {
             return;
         }
-        idleCheckScheduled = true;
         long observedAddress = durableAddress;
-        loop.schedule(IDLE_TIMEOUT_MS, () -> {
-            idleCheckScheduled = false;
+        idleCheckTimer.schedule(IDLE_TIMEOUT_MS, () -> {
             if (closed || flushing) {
                 return;
             }

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.StateListener;
@@ -47,12 +48,14 @@ public final class CommitLog implements StateListener {
     private long lastRecordFlushAtMs = ShardContext.NEVER_MS;
     private long flushedPosition;
     private long awaitedRound;
-    private boolean recordFlushScheduled;
-    private boolean confirmationScheduled;
+    private final CoalescingTimer recordFlushTimer;
+    private final CoalescingTimer confirmationTimer;
 
     public CommitLog(ShardContext context, Scope scope, WitnessQuorum quorum, long epoch) {
         this.context = context;
         this.scope = scope;
+        confirmationTimer = new CoalescingTimer(scope::schedule);
+        recordFlushTimer = new CoalescingTimer(scope::schedule);
         this.quorum = quorum;
         this.epoch = epoch;
         endPosition = context.getLog().getEnd().getPosition();
@@ -163,10 +166,8 @@ public final class CommitLog implements StateListener {
 
     /** Rounds without records do not count toward the interval, so replays and probes delay no commit. */
     private void scheduleRecordFlush() {
-        if (!recordFlushScheduled) {
-            recordFlushScheduled = true;
-            scope.schedule(computeFlushDelayMs(lastRecordFlushAtMs), () -> {
-                recordFlushScheduled = false;
+        if (!recordFlushTimer.isScheduled()) {
+            recordFlushTimer.schedule(computeFlushDelayMs(lastRecordFlushAtMs), () -> {
                 if (endPosition > flushedPosition) {
                     flushNow();
                 }
@@ -175,10 +176,8 @@ public final class CommitLog implements StateListener {
     }
 
     private void scheduleConfirmation() {
-        if (!confirmationScheduled) {
-            confirmationScheduled = true;
-            scope.schedule(computeFlushDelayMs(lastFlushAtMs), () -> {
-                confirmationScheduled = false;
+        if (!confirmationTimer.isScheduled()) {
+            confirmationTimer.schedule(computeFlushDelayMs(lastFlushAtMs), () -> {
                 // A scheduled flush of records begins a round too.
                 if (awaitedRound >= quorum.getNextRound() && endPosition == flushedPosition) {
                     flushNow();

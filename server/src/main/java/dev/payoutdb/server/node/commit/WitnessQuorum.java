@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -62,7 +63,7 @@ public final class WitnessQuorum {
     private long bodyFallbackUntilMs = ShardContext.NEVER_MS;
     private long lastBodyResendAtMs = ShardContext.NEVER_MS;
     private long bodyLinkCurrentAtMs = ShardContext.NEVER_MS;
-    private boolean bodyCheckScheduled;
+    private final CoalescingTimer bodyCheckTimer;
     private long committedAtLastHeartbeat;
     private long heartbeatRound;
     private boolean heartbeatSynced;
@@ -78,6 +79,7 @@ public final class WitnessQuorum {
     public WitnessQuorum(ShardContext context, Scope scope, Leadership leadership, WitnessRetention retention) {
         this.context = context;
         this.scope = scope;
+        bodyCheckTimer = new CoalescingTimer(scope::schedule);
         this.leadership = leadership;
         this.retention = retention;
         LogSummary ownLog = context.getLog().getSummary();
@@ -253,16 +255,11 @@ public final class WitnessQuorum {
 
     /** Sends the bodies to all witnesses if the chunk at {@code firstPosition} is still without them soon. */
     private void scheduleBodyCheck(long firstPosition) {
-        if (bodyCheckScheduled) {
-            return;
-        }
-        bodyCheckScheduled = true;
-        scope.schedule(
+        bodyCheckTimer.schedule(
                 Math.max(
                         context.getSetting(Setting.BODY_TIMEOUT_MS),
                         lastBodyResendAtMs + BODY_RESEND_INTERVAL_MS - context.getMonotonicMs()),
                 () -> {
-                    bodyCheckScheduled = false;
                     if (chunksAwaitingBodies.contains(firstPosition)) {
                         lastBodyResendAtMs = context.getMonotonicMs();
                         bodyFallbackUntilMs = lastBodyResendAtMs + BODY_FALLBACK_DURATION_MS;

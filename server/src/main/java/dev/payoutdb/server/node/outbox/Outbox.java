@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
@@ -42,12 +43,13 @@ public final class Outbox implements StateListener {
     private final RefusalVerifier refusals;
     private boolean draining;
     private boolean started;
-    private boolean serveScheduled;
+    private final CoalescingTimer scanTimer;
 
     public Outbox(ShardContext context, Scope scope, CommitLog commitLog, Supplier<String> providerInForce) {
         this.providerInForce = providerInForce;
         this.context = context;
         this.scope = scope;
+        scanTimer = new CoalescingTimer(scope::schedule);
         this.commitLog = commitLog;
         state = context.getState();
         pullers = new Pullers(context);
@@ -141,12 +143,8 @@ public final class Outbox implements StateListener {
 
     /** Goes on with a backlog that has a long run of payouts that cannot be sent. */
     private void continueScanLater() {
-        if (!serveScheduled && !queue.isEmpty()) {
-            serveScheduled = true;
-            scope.schedule(1, () -> {
-                serveScheduled = false;
-                servePulls();
-            });
+        if (!queue.isEmpty()) {
+            scanTimer.schedule(1, this::servePulls);
         }
     }
 

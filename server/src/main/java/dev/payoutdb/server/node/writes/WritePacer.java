@@ -5,8 +5,7 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.payoutdb.server.protocol.YieldingQueue;
 import java.util.function.BiConsumer;
 
 /**
@@ -16,25 +15,24 @@ import java.util.function.BiConsumer;
 public final class WritePacer {
     private static final int WRITES_PER_TURN = 1_000;
 
-    private static final int BYTES_PER_TURN = 1 << 20;
+    /** A large write counts as one for each of these. */
+    private static final int BYTES_PER_WRITE = 1 << 10;
+
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
     private record Request(String router, Envelope envelope, int writeCount) {}
 
     private final ShardContext context;
-    private final Scope scope;
     private final BiConsumer<String, Envelope> handler;
-    private final Deque<Request> queue = new ArrayDeque<>();
+    private final YieldingQueue<Request> queue;
     private long queuedWriteCount;
     private long queuedBytes;
-    private int turnWriteCount;
-    private int turnBytes;
 
     public WritePacer(ShardContext context, Scope scope, BiConsumer<String, Envelope> handler) {
         this.context = context;
-        this.scope = scope;
+        queue = new YieldingQueue<>(scope::schedule, WRITES_PER_TURN, this::handleRequest);
         this.handler = handler;
-        scope.onClose(() -> queue.forEach(request ->
+        scope.onClose(() -> queue.forEachWaiting(request ->
                 WriteHandler.refuse(context, request.router(), request.envelope(), WriteStatus.NOT_PRIMARY)));
     }
 
@@ -48,31 +46,16 @@ public final class WritePacer {
                 1,
                 envelope.getClaimRequest().getClaimsCount()
                         + envelope.getWriteRequest().getWritesCount());
-        queue.add(new Request(router, envelope, writeCount));
         queuedWriteCount += writeCount;
         queuedBytes += envelope.getSerializedSize();
-        handleRequests();
+        queue.submitItem(new Request(router, envelope, writeCount));
     }
 
-    private void handleRequests() {
-        while (!queue.isEmpty() && !isTurnOver()) {
-            Request request = queue.removeFirst();
-            queuedWriteCount -= request.writeCount();
-            turnWriteCount += request.writeCount();
-            queuedBytes -= request.envelope().getSerializedSize();
-            turnBytes += request.envelope().getSerializedSize();
-            handler.accept(request.router(), request.envelope());
-            if (isTurnOver()) {
-                scope.schedule(0, () -> {
-                    turnWriteCount = 0;
-                    turnBytes = 0;
-                    handleRequests();
-                });
-            }
-        }
-    }
-
-    private boolean isTurnOver() {
-        return turnWriteCount >= WRITES_PER_TURN || turnBytes >= BYTES_PER_TURN;
+    private int handleRequest(Request request) {
+        int byteCount = request.envelope().getSerializedSize();
+        queuedWriteCount -= request.writeCount();
+        queuedBytes -= byteCount;
+        handler.accept(request.router(), request.envelope());
+        return Math.max(request.writeCount(), byteCount / BYTES_PER_WRITE);
     }
 }

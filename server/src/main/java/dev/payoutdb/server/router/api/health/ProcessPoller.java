@@ -12,6 +12,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.health.ConditionCodes;
+import dev.payoutdb.server.protocol.RequestIds;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.Arrays;
@@ -61,12 +62,12 @@ final class ProcessPoller {
     private final Map<String, Peer> peers = new HashMap<>();
     private final Map<Long, Map<String, String>> propertiesByHash = new HashMap<>();
     private @Nullable Round currentRound;
-    private long nextRequestId;
+    private final RequestIds requestIds;
 
     ProcessPoller(Environment environment, String apiUrl) {
         this.apiUrl = apiUrl;
         this.environment = environment;
-        this.nextRequestId = environment.createRandomId();
+        this.requestIds = new RequestIds(environment.createRandomId());
         roundTrips = new RoundTrips(environment.processName());
         environment
                 .conditions()
@@ -81,8 +82,8 @@ final class ProcessPoller {
 
     /** Asks every process now. The previous call must have completed. */
     Future<List<ProcessView>> pollProcesses() {
-        Round round =
-                new Round(nextRequestId++, environment.loop().monotonicMillis(), new HashSet<>(), Promise.promise());
+        Round round = new Round(
+                requestIds.takeId(), environment.loop().monotonicMillis(), new HashSet<>(), Promise.promise());
         currentRound = round;
         peers.keySet()
                 .removeIf(name -> environment.getTopology().findProcess(name).isEmpty());

@@ -1,9 +1,9 @@
 package dev.payoutdb.server.router.api.payouts;
 
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.protocol.YieldingQueue;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -27,64 +27,39 @@ final class ReadAdmission {
     private final EventLoop loop;
     private final IntSupplier pendingQueryCount;
     /** Its length is bounded by the router's connections, each of which has one request at a time. */
-    private final ArrayDeque<QueuedRead> queue = new ArrayDeque<>();
-
-    private int credit = ITERATION_COST;
-    private boolean refillScheduled;
+    private final YieldingQueue<QueuedRead> queue;
 
     ReadAdmission(EventLoop loop, IntSupplier pendingQueryCount) {
         this.loop = loop;
         this.pendingQueryCount = pendingQueryCount;
+        queue = new YieldingQueue<>(
+                loop::schedule, ITERATION_COST, read -> hasCapacity() || isExpired(read), this::handleRead);
     }
 
     /** Calls either {@code start} or {@code refuse} for a read of {@code rowCount} rows, possibly before it returns. */
     void submit(int rowCount, Runnable start, Consumer<Problem> refuse) {
-        int cost = REQUEST_COST + rowCount;
-        if (credit > 0 && queue.isEmpty() && hasCapacity()) {
-            credit -= cost;
-            start.run();
-        } else {
-            queue.addLast(new QueuedRead(cost, loop.monotonicMillis(), start, refuse));
-            scheduleRefill();
-        }
+        queue.submitItem(new QueuedRead(REQUEST_COST + rowCount, loop.monotonicMillis(), start, refuse));
     }
 
     private boolean hasCapacity() {
         return pendingQueryCount.getAsInt() < MAX_PENDING_QUERY_COUNT;
     }
 
-    private void scheduleRefill() {
-        if (!refillScheduled) {
-            refillScheduled = true;
-            // A timer runs after the next poll of the sockets, and so after the writes that have arrived by then.
-            loop.schedule(hasCapacity() ? 0 : 1, this::startQueuedReads);
-        }
+    private boolean isExpired(QueuedRead read) {
+        return loop.monotonicMillis() - read.queuedAtMs() >= MAX_QUEUE_DELAY_MS;
     }
 
-    private void startQueuedReads() {
-        refillScheduled = false;
-        credit = Math.min(credit, 0) + ITERATION_COST;
-        long nowMs = loop.monotonicMillis();
-        while (credit > 0 && !queue.isEmpty()) {
-            QueuedRead read = queue.getFirst();
-            if (nowMs - read.queuedAtMs() >= MAX_QUEUE_DELAY_MS) {
-                queue.removeFirst();
-                credit -= REQUEST_COST;
-                read.refuse()
-                        .accept(new Problem(
-                                ProblemCode.OVERLOADED,
-                                "The router could not start this read within %d ms. Retry later."
-                                        .formatted(MAX_QUEUE_DELAY_MS)));
-            } else if (hasCapacity()) {
-                queue.removeFirst();
-                credit -= read.cost();
-                read.start().run();
-            } else {
-                break;
-            }
+    /** Starts or refuses {@code read}, and returns the cost of that. */
+    private int handleRead(QueuedRead read) {
+        if (isExpired(read)) {
+            read.refuse()
+                    .accept(new Problem(
+                            ProblemCode.OVERLOADED,
+                            "The router could not start this read within %d ms. Retry later."
+                                    .formatted(MAX_QUEUE_DELAY_MS)));
+            return REQUEST_COST;
         }
-        if (!queue.isEmpty()) {
-            scheduleRefill();
-        }
+        read.start().run();
+        return read.cost();
     }
 }
