@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterApi;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.json.JsonFiles;
@@ -60,7 +61,13 @@ class UpgradeIT extends AbstractCommandTest {
         extractArchive(version, clusterDirectory);
         expected = JsonFiles.MAPPER.readTree(
                 clusterDirectory.resolve("expectations.json").toFile());
-        startCluster(createOptions().setShardCount(3), LocalCluster.WEST);
+        // The bound must not resend the old uncertain payouts, because their batches do not name the bank.
+        startCluster(
+                createOptions()
+                        .setShardCount(3)
+                        .putSetting(Setting.PROVIDER_REQUEST_BOUND_MS, 1_100)
+                        .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200),
+                LocalCluster.WEST);
         api = cluster.createOperatorApi(LocalCluster.WEST);
 
         assertStoredDataIsServed();

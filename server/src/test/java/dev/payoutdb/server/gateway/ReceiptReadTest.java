@@ -160,6 +160,24 @@ class ReceiptReadTest {
     }
 
     @Test
+    void answersMergeableLookupsOfSeveralShardsWithOneRequest() {
+        bank.recordArrival(GatewayFixture.createBody("k1"));
+        List<PagedRead> lookups = IntStream.range(0, 2)
+                .mapToObj(shard -> new PagedRead(
+                        shard,
+                        ReceiptRead.newBuilder()
+                                .setLookup(KeyList.newBuilder()
+                                        .addIdempotencyKeys("k" + shard)
+                                        .setMergeable(true))
+                                .build()))
+                .toList();
+
+        assertThat(lookups.get(0).awaitKeys()).isEmpty();
+        assertThat(lookups.get(1).awaitKeys()).containsExactly("k1");
+        assertThat(bank.lookupCount).isEqualTo(1);
+    }
+
+    @Test
     void scansThatStartAtDifferentTimesShareProviderPages() {
         int pageCount = 200;
         IntStream.range(0, pageCount * bank.logPageSize)
