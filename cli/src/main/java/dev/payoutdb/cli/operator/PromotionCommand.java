@@ -2,6 +2,7 @@ package dev.payoutdb.cli.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -9,12 +10,15 @@ import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Promotion;
 import dev.payoutdb.client.model.Shard;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -101,6 +105,8 @@ public abstract class PromotionCommand extends OperatorCommand {
     /** Moves the primary role without a gap. */
     @Command(name = "switchover", description = "Move the primary role to a follower, without a gap.")
     public static final class SwitchoverCommand extends PromotionCommand {
+        private static final Duration RETURN_DURATION = Duration.ofSeconds(1);
+
         @Override
         void confirmPlans(List<Plan> plans, Terminal terminal) {
             plans.forEach(plan -> terminal.printNote("shard %d: switching over to %s"
@@ -109,8 +115,33 @@ public abstract class PromotionCommand extends OperatorCommand {
 
         @Override
         Promotion promote(OperatorClient operator, Plan plan) {
-            return operator.switchOver(
-                    plan.shard().shard(), plan.shard().epoch(), plan.target().name(), reason.text);
+            try {
+                return operator.switchOver(
+                        plan.shard().shard(),
+                        plan.shard().epoch(),
+                        plan.target().name(),
+                        reason.text);
+            } catch (PayoutdbException.PreconditionException refusal) {
+                return findConcurrentReturn(operator, plan.shard()).orElseThrow(() -> refusal);
+            }
+        }
+
+        /** A shard's own return can overtake a failback, which has then achieved its purpose. */
+        private Optional<Promotion> findConcurrentReturn(OperatorClient operator, Shard before) {
+            Shard.Placement placement = before.placement();
+            if (placement == null || !placement.preferredSite().equals(targetSite)) {
+                return Optional.empty();
+            }
+            Uninterruptibles.sleepUninterruptibly(RETURN_DURATION);
+            Shard after = operator.listShards().get(before.shard());
+            return after.findNode(after.primary())
+                    .filter(primary -> primary.site().equals(targetSite))
+                    .map(primary -> new Promotion(
+                            after.shard(),
+                            before.epoch(),
+                            after.epoch(),
+                            primary.name(),
+                            "s%d-e%d".formatted(after.shard(), after.epoch())));
         }
     }
 

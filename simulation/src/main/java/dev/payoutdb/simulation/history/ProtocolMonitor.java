@@ -118,7 +118,10 @@ public final class ProtocolMonitor {
     private static void checkForeignPacket(Packet packet) {
         Envelope envelope = packet.envelope();
         verify(
-                !envelope.hasReadReply() && !envelope.hasWitnessAppendReply() && !envelope.hasSeal(),
+                !envelope.hasReadReply()
+                        && !envelope.hasWitnessAppendReply()
+                        && !envelope.hasSeal()
+                        && !envelope.getCoordinatorRequest().hasTakeEpoch(),
                 "foreign-store-used",
                 "%s has the disk of another history, and sends a %s",
                 packet.source(),

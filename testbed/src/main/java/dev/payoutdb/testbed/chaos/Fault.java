@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.chaos;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.ApiModel.Shard;
+import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,8 @@ public enum Fault {
     ISOLATE_PRIMARY_ONE_WAY(2, Effect.FAILOVER),
     KILL_PRIMARY_AND_STANDBY(1, Effect.FAILOVER),
     CHAINED_FAILOVER(4, Effect.FAILOVER),
+    CHAINED_CRASH(2, Effect.FAILOVER),
+    TERMINATE_PRIMARY(2, Effect.FAILOVER),
     OPERATOR_FAILOVER(1, Effect.FAILOVER),
     SWITCHOVER(1, Effect.FAILOVER),
     LOSE_WITNESS_AND_PRIMARY(2, Effect.FAILOVER),
@@ -107,11 +110,23 @@ public enum Fault {
             case CHAINED_FAILOVER ->
                 failShards(injection, injection.pickShards(), shards -> {
                     killOrDestroy(injection, Injection.getPrimaries(shards));
-                    // The standby stands after about 1.5 s, and has signed off about 0.7 s later.
+                    // After a silent death, this falls in or just after the recovery of the standby.
                     injection.sleepBetween(1400, 2200);
                     killOrDestroy(injection, Injection.getStandbys(shards));
                     injection.sleepBetween(1500, 2500);
                 });
+            case CHAINED_CRASH ->
+                failShards(injection, injection.pickShards(), shards -> {
+                    injection.kill(Death.RESET, Injection.getPrimaries(shards));
+                    injection.sleepBetween(0, 400);
+                    killOrDestroy(injection, Injection.getStandbys(shards));
+                    injection.sleepBetween(1500, 2500);
+                });
+            case TERMINATE_PRIMARY -> {
+                List<Shard> shards = injection.pickShards();
+                injection.terminate(Injection.getPrimaries(shards));
+                injection.waitForFailover(shards);
+            }
             case OPERATOR_FAILOVER ->
                 failShards(
                         injection,

@@ -210,7 +210,10 @@ final class Injection {
     }
 
     void kill(List<String> names) {
-        Death death = pickOne(List.of(Death.values()));
+        kill(pickOne(List.of(Death.values())), names);
+    }
+
+    void kill(Death death, List<String> names) {
         log.accept("kill " + names + " " + death);
         stopped.addAll(names);
         cluster.kill(death, names.toArray(String[]::new));
@@ -283,6 +286,16 @@ final class Injection {
         api.postAction(
                 "/v1/shards/%d/%s".formatted(shard.shard(), action),
                 Map.of("expected_epoch", shard.epoch(), "reason", "fault test"));
+    }
+
+    /** After pinning, it waits for a return that has already begun. */
+    void setPrimariesPinned(boolean pinned) {
+        shards.forEach(shard -> api.postAction(
+                "/v1/shards/%d/%s".formatted(shard.shard(), pinned ? "pin" : "unpin"), Map.of("reason", "fault test")));
+        if (pinned) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            waitForRedundancy();
+        }
     }
 
     void waitForFailover(List<Shard> targets) {

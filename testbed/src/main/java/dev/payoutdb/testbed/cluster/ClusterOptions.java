@@ -76,7 +76,7 @@ public final class ClusterOptions {
 
     /**
      * Suits a demo or a test, but no benchmark. Processes start faster, and on a small machine a starved primary is not
-     * taken for dead. See journal/local-cluster.md.
+     * taken for dead. Primaries do not return by themselves, so that a script finds them where it left them. See journal/local-cluster.md.
      */
     @CanIgnoreReturnValue
     public ClusterOptions applyShortRunSettings() {
@@ -84,6 +84,7 @@ public final class ClusterOptions {
             putSetting(Setting.FAILURE_TIMEOUT_MS, SMALL_MACHINE_FAILURE_TIMEOUT_MS);
             putSetting(Setting.CANDIDATE_BACKOFF_MS, SMALL_MACHINE_CANDIDATE_BACKOFF_MS);
         }
+        settings.putIfAbsent(Setting.RETURN_DELAY_MS, Setting.RETURN_DELAY_MS.getMaximum());
         return putJvmOptions("*", QUICK_START_JVM_OPTION);
     }
 

@@ -86,6 +86,24 @@ abstract class OperatorCases {
     }
 
     @Test
+    void pinsAPrimaryAndShowsWhoAndWhy() {
+        operator.post("/v1/shards/0/pin", Map.of()).expectProblem(400, "invalid_request");
+        assertThat(operator.post("/v1/shards/0/pin", REASON)
+                        .expectStatus(200)
+                        .get("pinned")
+                        .asBoolean())
+                .isTrue();
+        assertThat(operator.getJson("/v1/shards/0")
+                        .at("/placement/pinned_by/reason")
+                        .asText())
+                .isEqualTo(REASON.get("reason"));
+
+        operator.post("/v1/shards/0/unpin", REASON).expectStatus(200);
+        assertThat(operator.getJson("/v1/shards/0").at("/placement/pinned_by").isNull())
+                .isTrue();
+    }
+
+    @Test
     void pausesTheOutboxAndRecordsWhoAndWhy() {
         operator.post("/v1/shards/0/outbox/pause", Map.of()).expectProblem(400, "invalid_request");
         operator.post("/v1/shards/0/outbox/pause", Map.of("reason", " ")).expectProblem(400, "invalid_request");

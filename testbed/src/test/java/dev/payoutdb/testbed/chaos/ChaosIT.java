@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.Tally;
@@ -19,8 +20,10 @@ class ChaosIT {
     void keepsEveryPromiseUnderRandomFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException {
         ChaosRun.Options options = new ChaosRun.Options(1, 8, Duration.ofMinutes(5), List.of(Fault.values()), false);
-        try (LocalCluster cluster =
-                LocalCluster.up(new ClusterOptions(directory).setShardCount(2).applyShortRunSettings())) {
+        try (LocalCluster cluster = LocalCluster.up(new ClusterOptions(directory)
+                .setShardCount(2)
+                .putSetting(Setting.RETURN_DELAY_MS, Setting.RETURN_DELAY_MS.getDefaultValue())
+                .applyShortRunSettings())) {
             ChaosReport report = new ChaosRun(cluster, options, System.out::println).run();
 
             assertThat(report.isPassed())
