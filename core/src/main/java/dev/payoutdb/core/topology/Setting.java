@@ -14,8 +14,8 @@ public enum Setting {
     SLOW_PRIMARY_TIMEOUT_MS(4_200, 1, Integer.MAX_VALUE),
     /** How long a primary stays outside its shard's preferred site before it switches over. It doubles with each failed return. */
     RETURN_DELAY_MS(15_000, 0, 365L * 86_400_000),
-    /** The least time between two group commits of a primary. */
-    GROUP_COMMIT_INTERVAL_MS(3, 0, 100),
+    /** The time between two group commits of a busy primary. See journal/commit-rate.md. */
+    GROUP_COMMIT_INTERVAL_MS(8, 0, 100),
     /**
      * 1 commits whole records at two witnesses, so that a site's loss leaves nothing unresolved. With 0, witnesses outside
      * the primary's site get only the evidence, which saves their disk and bandwidth. See journal/witness-contents.md.

@@ -26,6 +26,9 @@ public final class CommitLog implements StateListener {
     /** A chunk is applied at once, and each payout that it changes can take 9 KiB of heap. */
     private static final int MAX_CHUNK_CHANGED_PAYOUTS = 1_000;
 
+    /** A shard that has been quiet may run this many intervals ahead, so that the interval delays only a steady load. */
+    private static final int MAX_SAVED_INTERVALS = 2;
+
     /** Waits until {@code threshold}, a position or a round, is reached. {@code order} breaks ties. */
     private record Waiter(long threshold, long order, Runnable callback) {}
 
@@ -45,7 +48,7 @@ public final class CommitLog implements StateListener {
     private long endPosition;
     private long waiterCount;
     private long lastFlushAtMs = ShardContext.NEVER_MS;
-    private long lastRecordFlushAtMs = ShardContext.NEVER_MS;
+    private long nextRecordFlushAtMs = ShardContext.NEVER_MS;
     private long flushedPosition;
     private long awaitedRound;
     private final CoalescingTimer recordFlushTimer;
@@ -99,6 +102,8 @@ public final class CommitLog implements StateListener {
                 || openBytes >= MAX_CHUNK_BYTES
                 || openChangedPayoutCount >= MAX_CHUNK_CHANGED_PAYOUTS) {
             closeChunk();
+            // A full chunk gains little from sharing its round.
+            scope.schedule(0, this::flushRecords);
         }
         scheduleRecordFlush();
         return endPosition;
@@ -167,17 +172,19 @@ public final class CommitLog implements StateListener {
     /** Rounds without records do not count toward the interval, so replays and probes delay no commit. */
     private void scheduleRecordFlush() {
         if (!recordFlushTimer.isScheduled()) {
-            recordFlushTimer.schedule(computeFlushDelayMs(lastRecordFlushAtMs), () -> {
-                if (endPosition > flushedPosition) {
-                    flushNow();
-                }
-            });
+            recordFlushTimer.schedule(Math.max(0, nextRecordFlushAtMs - context.getMonotonicMs()), this::flushRecords);
+        }
+    }
+
+    private void flushRecords() {
+        if (endPosition > flushedPosition) {
+            flushNow();
         }
     }
 
     private void scheduleConfirmation() {
         if (!confirmationTimer.isScheduled()) {
-            confirmationTimer.schedule(computeFlushDelayMs(lastFlushAtMs), () -> {
+            confirmationTimer.schedule(Math.max(0, lastFlushAtMs + getIntervalMs() - context.getMonotonicMs()), () -> {
                 // A scheduled flush of records begins a round too.
                 if (awaitedRound >= quorum.getNextRound() && endPosition == flushedPosition) {
                     flushNow();
@@ -186,9 +193,8 @@ public final class CommitLog implements StateListener {
         }
     }
 
-    private long computeFlushDelayMs(long previousAtMs) {
-        return Math.max(
-                0, previousAtMs + context.getSetting(Setting.GROUP_COMMIT_INTERVAL_MS) - context.getMonotonicMs());
+    private long getIntervalMs() {
+        return context.getSetting(Setting.GROUP_COMMIT_INTERVAL_MS);
     }
 
     /** Begins the commit of all appended records, without waiting for more to join them. */
@@ -196,7 +202,9 @@ public final class CommitLog implements StateListener {
         lastFlushAtMs = context.getMonotonicMs();
         if (endPosition > flushedPosition) {
             flushedPosition = endPosition;
-            lastRecordFlushAtMs = lastFlushAtMs;
+            nextRecordFlushAtMs = getIntervalMs()
+                    + Math.clamp(
+                            nextRecordFlushAtMs, lastFlushAtMs - MAX_SAVED_INTERVALS * getIntervalMs(), lastFlushAtMs);
         }
         closeChunk();
         quorum.replicate();
