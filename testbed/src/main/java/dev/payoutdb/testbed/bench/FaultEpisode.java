@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -53,6 +55,9 @@ record FaultEpisode(
                                 history.isAcknowledged(index) ? history.getAcknowledgedMicros(index) : endMicros));
             }
         }
+        // A batch is answered as a whole, and its payouts have one send time.
+        Set<Long> affectedSendTimes = affected.stream().map(Write::sentMicros).collect(Collectors.toSet());
+        others.removeIf(write -> affectedSendTimes.contains(write.sentMicros()));
         double normalMs = computeLatencyMs(affected, baselineEndMicros - BASELINE_MICROS, baselineEndMicros, 50);
         Map<String, Long> figures = new LinkedHashMap<>();
         figures.put("promotions", promotionCount);

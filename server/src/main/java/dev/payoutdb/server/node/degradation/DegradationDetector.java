@@ -148,8 +148,8 @@ public final class DegradationDetector {
 
     private void handleDiagnosis(Diagnosis diagnosis, PrimaryExamination examination, long nowMs) {
         boolean slow = diagnosis.kind() == Diagnosis.Kind.SLOW;
-        // An observer's report already covers a timeout.
-        long holdMs = slow ? computeSlowTimeoutMs() : 0;
+        // An observer's report already covers a timeout, unless a blocker has ended since, as when a partition heals.
+        long holdMs = slow || state.blockedAtMs > state.diagnosedAtMs ? computeSlowTimeoutMs() : 0;
         Degradation.Builder report = findBlockers(diagnosis, examination);
         if (!report.getShardBlocker().isEmpty() || !report.getFollowerBlocker().isEmpty()) {
             state.blockedAtMs = nowMs;
@@ -162,7 +162,9 @@ public final class DegradationDetector {
                 takeRole(diagnosis, examination, nowMs).ifPresent(report::setFollowerBlocker);
             }
         }
-        if (nowMs - state.diagnosedAtMs >= holdMs || !status.getFinding().isEmpty()) {
+        if (!slow
+                || nowMs - state.diagnosedAtMs >= holdMs
+                || !status.getFinding().isEmpty()) {
             state.reportedAtMs = nowMs;
             status = report.build();
         }

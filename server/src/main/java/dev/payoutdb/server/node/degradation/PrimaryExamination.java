@@ -63,9 +63,10 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
         return missing.isEmpty() ? Optional.empty() : Optional.of("is cut off from " + String.join(", ", missing));
     }
 
-    /** Returns whether this follower would commit much more slowly than the primary does. */
+    /** Returns whether this follower would commit more slowly than the primary, and than its distance explains. */
     boolean isFollowerSlower() {
-        return isMuchSlower(probe.getDurationMs(), getWitnessedValue(HeartbeatStatistics::getDurationMs));
+        return probe.getDurationMs() > context.getSetting(Setting.SLOW_COMMIT_MS) / 2
+                && isMuchSlower(probe.getDurationMs(), getWitnessedValue(HeartbeatStatistics::getDurationMs));
     }
 
     /** Returns whether the newest heartbeat was fast, which the statistics of a whole second show only later. */

@@ -9,10 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the routers and gateways, the observers, have lately told this node about the primary. */
 public final class ObserverTable {
-    private record Entry(ProcessSpec observer, ReachabilityReport report, long receivedAtMs) {}
+    private record Entry(ProcessSpec observer, ReachabilityReport report, long receivedAtMs, long connectedAtMs) {}
 
     private final Environment environment;
 
@@ -28,8 +29,28 @@ public final class ObserverTable {
         environment
                 .getTopology()
                 .findProcess(loopSuffixIndex < 0 ? peer : peer.substring(0, loopSuffixIndex))
-                .ifPresent(observer -> entries.put(
-                        peer, new Entry(observer, report, environment.loop().monotonicMillis())));
+                .ifPresent(observer -> entries.put(peer, createEntry(observer, report, entries.get(peer))));
+    }
+
+    /**
+     * The primary's silence counts only while the observer has reached this node. When a partition heals, one link works
+     * before the other, and the whole partition would otherwise count against the primary.
+     */
+    private Entry createEntry(ProcessSpec observer, ReachabilityReport report, @Nullable Entry previous) {
+        long nowMs = environment.loop().monotonicMillis();
+        long connectedAtMs = previous != null && isFresh(previous) ? previous.connectedAtMs() : nowMs;
+        return new Entry(
+                observer,
+                report.toBuilder()
+                        .setSilenceMs(Math.min(report.getSilenceMs(), nowMs - connectedAtMs))
+                        .build(),
+                nowMs,
+                connectedAtMs);
+    }
+
+    private boolean isFresh(Entry entry) {
+        return environment.loop().monotonicMillis() - entry.receivedAtMs()
+                <= StatusPolls.getMaxSilenceMs(environment.getTopology());
     }
 
     /** Returns the observers that this node exchanges messages with. */
@@ -57,9 +78,8 @@ public final class ObserverTable {
     }
 
     private List<String> listObservers(Predicate<Entry> filter) {
-        long oldestMs = environment.loop().monotonicMillis() - StatusPolls.getMaxSilenceMs(environment.getTopology());
         return entries.values().stream()
-                .filter(entry -> entry.receivedAtMs() >= oldestMs && filter.test(entry))
+                .filter(entry -> isFresh(entry) && filter.test(entry))
                 .map(entry -> entry.observer().name())
                 .distinct()
                 .toList();
