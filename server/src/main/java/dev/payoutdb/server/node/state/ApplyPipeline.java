@@ -20,6 +20,11 @@ final class ApplyPipeline {
     private static final int SLICES_PER_PAGE = 8;
     private static final int MAX_SLICES = 6;
 
+    /** A slice that needs this many payouts from the store starts their read-ahead, which lasts for the next slices. */
+    private static final int MIN_PAYOUT_READS = 32;
+
+    private static final int PAYOUT_READ_AHEAD_SLICES = 2 * MAX_SLICES;
+
     /** A small record can change many large rows, so a slice also ends when it has changed this much. */
     private static final int MAX_SLICE_DIRTY_BYTES = 2 << 20;
 
@@ -51,6 +56,9 @@ final class ApplyPipeline {
     private long readPosition;
     private boolean closed;
 
+    /** Batches mostly name payouts that an earlier slice is about to create, for which the store would be searched in vain. */
+    private int payoutReadAheadSliceCount;
+
     ApplyPipeline(Environment environment, ShardState state, Source source, Runnable onSliceReady) {
         loop = environment.loop();
         sliceBytes = Math.toIntExact(Math.ceilDiv(environment.getSetting(Setting.PAGE_BYTES), SLICES_PER_PAGE));
@@ -75,16 +83,22 @@ final class ApplyPipeline {
         }
         prepareSlices();
         Slice slice = slices.getFirst();
-        long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
-        while (!slice.chunks.isEmpty() && applier.applyChunk(ParsedChunk.parse(slice.chunks.getFirst()))) {
-            slice.chunks.removeFirst();
-
-            if (!slice.chunks.isEmpty() && state.tables.getDirtyBytes() >= dirtyBytesLimit) {
-                return;
-            }
+        long payoutReadCount = state.tables.payouts.getStoreReadCount();
+        applyChunks(slice.chunks);
+        if (state.tables.payouts.getStoreReadCount() - payoutReadCount >= MIN_PAYOUT_READS) {
+            payoutReadAheadSliceCount = PAYOUT_READ_AHEAD_SLICES;
         }
         if (slice.chunks.isEmpty()) {
             slices.removeFirst().rows.release();
+        }
+    }
+
+    private void applyChunks(Deque<LogChunk> chunks) {
+        long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
+        while (!chunks.isEmpty()
+                && state.tables.getDirtyBytes() < dirtyBytesLimit
+                && applier.applyChunk(ParsedChunk.parse(chunks.getFirst()))) {
+            chunks.removeFirst();
         }
     }
 
@@ -110,6 +124,8 @@ final class ApplyPipeline {
         Slice slice = new Slice(chunks);
         List<String> payoutKeys = new ArrayList<>();
         List<String> accountIds = new ArrayList<>();
+        boolean readsPayouts = payoutReadAheadSliceCount > 0;
+        payoutReadAheadSliceCount = Math.max(0, payoutReadAheadSliceCount - 1);
         loop.executeBlocking(
                 () -> {
                     Set<String> createdKeys = new HashSet<>();
@@ -117,7 +133,12 @@ final class ApplyPipeline {
                 },
                 () -> {
                     if (!closed) {
-                        slice.rows.readForUpdate(loop, state.tables, payoutKeys, accountIds, () -> markReady(slice));
+                        slice.rows.readForUpdate(
+                                loop,
+                                state.tables,
+                                readsPayouts ? payoutKeys : List.of(),
+                                accountIds,
+                                () -> markReady(slice));
                     }
                 });
         return slice;

@@ -119,6 +119,7 @@ final class RowTable<M, I> implements WriteBackTable {
     private PackedRows frozenPacked = new PackedRows();
 
     private long dirtyBytes;
+    private long storeReadCount;
 
     RowTable(KeyValueStore store, char prefix, Codec<M, I> codec) {
         this.store = store;
@@ -142,6 +143,7 @@ final class RowTable<M, I> implements WriteBackTable {
     I findClean(String key) {
         Slot<I> slot = readAhead.get(key);
         if (slot != null && slot.isLoaded) {
+            storeReadCount++;
             return slot.row;
         }
         I row = decodeRow(packed.get(key));
@@ -155,7 +157,13 @@ final class RowTable<M, I> implements WriteBackTable {
             return row;
         }
 
+        storeReadCount++;
         return decodeRow(store.get(encodeKey(key)));
+    }
+
+    /** Returns how many lookups the store has answered, with or without a read-ahead. */
+    long getStoreReadCount() {
+        return storeReadCount;
     }
 
     private @Nullable I decodeRow(byte @Nullable [] encoded) {
