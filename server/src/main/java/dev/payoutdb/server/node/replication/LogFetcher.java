@@ -22,6 +22,10 @@ import java.util.function.Supplier;
 public final class LogFetcher {
 
     private static final long REPLY_TIMEOUT_MS = 1_500;
+
+    /** On a slow link, replies shrink until they take about this long. */
+    private static final long TARGET_REPLY_MS = 750;
+
     private static final long MAX_UNAPPLIED_POSITIONS = 100_000;
 
     /** The source builds a reply in one task, during which it commits nothing. */
@@ -36,9 +40,13 @@ public final class LogFetcher {
     private boolean awaitingReply;
     private boolean madeProgress;
     private long requestId;
+
+    /** The request ID and the source of the last fetch that was no probe. */
+    private long fetchRequestId;
+
+    private String fetchSource = "";
     private long lastFetchAtMs = ShardContext.NEVER_MS;
 
-    /** Shrinks after a timeout, so that repeated requests do not flood a slow link. */
     private int maxBytes;
 
     public LogFetcher(
@@ -58,6 +66,14 @@ public final class LogFetcher {
 
     /** Sends a fetch now, in place of any that is outstanding. */
     public void fetch() {
+        sendFetch(false);
+    }
+
+    /**
+     * After a timeout, the reply may still be arriving over a slow link, where a second copy would only delay the next one. So the same
+     * source gets a probe, which asks for no chunks. If its reply arrives first, the earlier one is lost.
+     */
+    private void sendFetch(boolean hasTimedOut) {
         nextFetch.cancel();
         awaitingReply = false;
         // A lost state applies nothing, and only a fetch tells it that the primary has searched the log.
@@ -74,7 +90,12 @@ public final class LogFetcher {
         }
         awaitingReply = true;
         madeProgress = false;
-        lastFetchAtMs = context.getMonotonicMs();
+        boolean isProbe = hasTimedOut && source.get().equals(fetchSource) && isPrimary.test(fetchSource);
+        if (!isProbe) {
+            lastFetchAtMs = context.getMonotonicMs();
+            fetchSource = source.get();
+            fetchRequestId = requestId + 1;
+        }
         context.send(
                 source.get(),
                 context.createMessage()
@@ -82,11 +103,8 @@ public final class LogFetcher {
                         .setFetch(Fetch.newBuilder()
                                 .setCommitted(context.getCommitted())
                                 .setIncarnation(context.messenger().getIncarnation())
-                                .setMaxBytes(maxBytes)));
-        nextFetch = scope.schedule(REPLY_TIMEOUT_MS, () -> {
-            maxBytes = Math.max(maxBytes / 2, context.getPageBytes() / 16);
-            fetch();
-        });
+                                .setMaxBytes(isProbe ? 0 : maxBytes)));
+        nextFetch = scope.schedule(REPLY_TIMEOUT_MS, () -> sendFetch(true));
     }
 
     /** Returns whether the last fetch brought chunks. */
@@ -159,12 +177,12 @@ public final class LogFetcher {
                     endPosition,
                     reply.getCommittedPosition());
             context.stateMachine().commitThrough(endPosition);
-        } else if (!isLatest) {
+        } else if (envelope.getRequestId() < fetchRequestId || envelope.getRequestId() > requestId) {
             return;
         }
         recordSearch(reply);
         context.stateMachine().trimLog(reply.getTrimPosition());
-        maxBytes = Math.min(Math.max(maxBytes, 1) * 4, MAX_PAGES * context.getPageBytes());
+        resizeFetches(reply);
         boolean isBehind =
                 reply.getChunksCount() > 0 && context.getLog().getCommittedPosition() < reply.getCommittedPosition();
         nextFetch.cancel();
@@ -178,6 +196,14 @@ public final class LogFetcher {
                                         + context.getSetting(Setting.FETCH_INTERVAL_MS)
                                         - context.getMonotonicMs()),
                 this::fetch);
+    }
+
+    private void resizeFetches(FetchReply reply) {
+        long elapsedMs = context.getMonotonicMs() - lastFetchAtMs;
+        long byteCount = elapsedMs > TARGET_REPLY_MS
+                ? reply.getSerializedSize() * TARGET_REPLY_MS / elapsedMs
+                : (elapsedMs > TARGET_REPLY_MS / 4 ? 2L : 4L) * maxBytes;
+        maxBytes = Math.clamp(byteCount, Math.ceilDiv(context.getPageBytes(), 32), MAX_PAGES * context.getPageBytes());
     }
 
     /** The search also covers the chunks of {@code reply}, which the primary has itself. */

@@ -36,6 +36,7 @@ public final class LogServer implements StateListener {
 
     private final ShardContext context;
     private final ChunkReadQueue chunkReads;
+    private final CatchUpPacer pacer;
     private final BiPredicate<String, Fetch> isSearched;
     private final LongSupplier trimPosition;
     private final BooleanSupplier holdsFetches;
@@ -59,6 +60,7 @@ public final class LogServer implements StateListener {
         this.awaitsBodySearch = awaitsBodySearch;
         this.holdsFetches = holdsFetches;
         this.context = context;
+        pacer = new CatchUpPacer(context);
         chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
         this.isSearched = isSearched;
         this.trimPosition = trimPosition;
@@ -77,6 +79,7 @@ public final class LogServer implements StateListener {
     /** Answers the fetches for which there are chunks, and those that have waited long enough. */
     public void answerFetches() {
         if (!context.getState().isReloading() && !holdsFetches.getAsBoolean()) {
+            pacer.sampleLog();
             heldFetches.entrySet().removeIf(entry -> answerFetch(entry.getKey(), entry.getValue()));
         }
     }
@@ -105,13 +108,19 @@ public final class LogServer implements StateListener {
                 return isExpired;
             }
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
+        } else if (fetch.getMaxBytes() == 0) {
+            reply.setResult(FetchReply.Result.CHUNKS);
         } else if (previous.getPosition() < committedPosition
                 && previous.getPosition() >= log.getBase().getPosition()
                 && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
             reply.setResult(FetchReply.Result.CHUNKS);
+            long endPosition = pacer.grantRecords(follower, previous.getPosition());
+            if (endPosition == previous.getPosition()) {
+                return false;
+            }
             reply.addAllChunks(log.read(
                     previous.getPosition(),
-                    committedPosition,
+                    endPosition,
                     Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2)));
         } else if (isExpired) {
             reply.setResult(FetchReply.Result.CHUNKS);

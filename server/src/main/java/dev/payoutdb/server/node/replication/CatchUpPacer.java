@@ -1,0 +1,62 @@
+package dev.payoutdb.server.node.replication;
+
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.shard.ShardContext;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits how fast lagging followers get the log while the shard takes payouts. At full speed, they take the primary's loop,
+ * its network and the machines that they share from the commits. A follower always gets records faster than the log grows,
+ * and one that is current is not limited. See journal/catch-up-pacing.md.
+ */
+final class CatchUpPacer {
+    private static final long SAMPLE_INTERVAL_MS = 1_000;
+    private static final long MIN_REPLY_INTERVAL_MS = 10;
+
+    private record Sample(long atMs, long position, long payoutCount) {}
+
+    private final ShardContext context;
+    private final Map<String, Long> repliedAtMs = new HashMap<>();
+    private Sample olderSample = new Sample(ShardContext.NEVER_MS, 0, 0);
+    private Sample newerSample = olderSample;
+
+    CatchUpPacer(ShardContext context) {
+        this.context = context;
+    }
+
+    /** Call it several times a second. */
+    void sampleLog() {
+        if (context.getMonotonicMs() - newerSample.atMs() >= SAMPLE_INTERVAL_MS) {
+            olderSample = newerSample;
+            newerSample =
+                    new Sample(context.getMonotonicMs(), context.getLog().getCommittedPosition(), getPayoutCount());
+        }
+    }
+
+    private long getPayoutCount() {
+        return context.getState().getHeader().getPayoutCount();
+    }
+
+    /** Returns the position up to which {@code follower} may be sent the log now, which is {@code afterPosition} if it must wait. */
+    long grantRecords(String follower, long afterPosition) {
+        long committedPosition = context.getLog().getCommittedPosition();
+        long extraRecordsPerSecond = context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND);
+        if (afterPosition >= olderSample.position()
+                || getPayoutCount() == olderSample.payoutCount()
+                || extraRecordsPerSecond == 0) {
+            return committedPosition;
+        }
+        long nowMs = context.getMonotonicMs();
+        long elapsedMs = nowMs - repliedAtMs.getOrDefault(follower, ShardContext.NEVER_MS);
+        if (elapsedMs < MIN_REPLY_INTERVAL_MS) {
+            return afterPosition;
+        }
+        repliedAtMs.put(follower, nowMs);
+        double growthPerMs =
+                (double) Math.max(0, committedPosition - olderSample.position()) / (nowMs - olderSample.atMs());
+        long creditedMs = elapsedMs > SAMPLE_INTERVAL_MS ? MIN_REPLY_INTERVAL_MS : elapsedMs;
+        long recordCount = (long) Math.ceil(creditedMs * (2 * growthPerMs + extraRecordsPerSecond / 1e3));
+        return Math.min(committedPosition, afterPosition + recordCount);
+    }
+}

@@ -1,0 +1,48 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import java.util.List;
+
+/** Replication neither floods a slow link nor takes the primary's capacity from its commits. */
+class ReplicationRateTest extends Scenario {
+    @SeededTest
+    void sendsNoSecondCopyOfAReplyUntilTheFirstIsKnownToBeLost(long seed) {
+        start(seed);
+        PacketFilter replies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY));
+        writePayouts(60);
+
+        List<Packet> lost = replies.removeAndTakePackets();
+
+        assertThat(lost).hasSizeGreaterThan(4);
+        assertThat(lost)
+                .filteredOn(packet -> packet.envelope().getFetchReply().getChunksCount() > 0)
+                .hasSizeLessThan(2);
+        cluster.runUntil("the standby is current", 2_000, () -> getStandbyLag() == 0);
+    }
+
+    @SeededTest
+    void pacesALaggingFollowerOnlyWhilePayoutsArrive(long seed) {
+        start(seed, new ClusterConfig().set(Setting.CATCH_UP_RECORDS_PER_SECOND, 1));
+        PacketFilter stall = stallReplication();
+        writePayouts(200);
+        stall.remove();
+        writePayouts(15);
+        long initialLag = getStandbyLag();
+
+        writePayouts(20);
+
+        assertThat(getStandbyLag()).isBetween(initialLag / 2, initialLag - 20);
+        cluster.runUntil("the standby is current", 3_000, () -> getStandbyLag() == 0);
+    }
+
+    private long getStandbyLag() {
+        return firstPrimary.getNode().getStatus().getAppliedPayoutCount()
+                - standby.getNode().getStatus().getAppliedPayoutCount();
+    }
+}
