@@ -84,6 +84,7 @@ class GapLedgerTest extends EvidenceOnlyScenario {
     @SeededTest
     void reopensARecoveredEntryWhoseBodyASecondFailoverLoses(long seed) {
         start(seed);
+        operator.setPrimaryPinned(0, true);
         setBankConnected(false);
         PacketFilter firstStall = stallReplication();
         cluster.runFor(1_000);
