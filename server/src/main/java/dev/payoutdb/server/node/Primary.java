@@ -47,8 +47,10 @@ import dev.payoutdb.server.node.writes.WritePacer;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -84,6 +86,9 @@ final class Primary implements NodeRole, WitnessRetention {
     private final ListingQueue listingQueue;
     private final PayRunHandler payRuns;
     private final OperatorActions actions;
+
+    /** Each follower's last report from before this primary was active. */
+    private final Map<String, FollowerReport> heldReports = new TreeMap<>();
 
     Primary(ShardContext context, Scope scope, Leadership leadership, GapDigests digests) {
 
@@ -134,6 +139,7 @@ final class Primary implements NodeRole, WitnessRetention {
         }
         commitLog.start();
         outbox.acceptPulls();
+        reconciler.prepareSources(leadership);
         commitLog.awaitEpochStart(() -> {
             recovery.transitionTo(Phase.CONFIGURING);
             configuration.start(() -> becomeActive(onActive));
@@ -143,6 +149,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private void becomeActive(Runnable onActive) {
         recovery.transitionTo(Phase.FENCING);
         context.listen(scope, appender);
+        heldReports.forEach(this::receiveFollowerReport);
         followers.start();
         outbox.start();
         automaticSwitchovers.startReturnChecks();
@@ -214,12 +221,22 @@ final class Primary implements NodeRole, WitnessRetention {
                 // A primary that cannot commit would only make the payouts of the batch look sent.
                 runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
             }
+            case FOLLOWER_REPORT -> receiveFollowerReport(peer, envelope.getFollowerReport());
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
             default -> {
                 return isActive() && receiveWhileActive(peer, envelope);
             }
         }
         return true;
+    }
+
+    private void receiveFollowerReport(String follower, FollowerReport report) {
+        if (isActive()) {
+            reconciler.observeFollower(follower, report.getDurable());
+            followers.receive(follower, report);
+        } else {
+            heldReports.put(follower, report);
+        }
     }
 
     private void handleWrites(String router, Envelope envelope) {
@@ -242,10 +259,6 @@ final class Primary implements NodeRole, WitnessRetention {
         switch (envelope.getMessageCase()) {
             case SWITCHOVER_REQUEST -> automaticSwitchovers.receiveRequest(peer, envelope.getSwitchoverRequest());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
-            case FOLLOWER_REPORT -> {
-                reconciler.observeFollower(peer, envelope.getFollowerReport().getDurable());
-                followers.receive(peer, envelope.getFollowerReport());
-            }
             case RECEIPT_NOTICE -> runIf(canConfirmEpoch(), () -> reconciler.receiveNotice(peer, envelope));
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {
