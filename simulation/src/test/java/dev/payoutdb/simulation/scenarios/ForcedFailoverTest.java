@@ -119,6 +119,29 @@ class ForcedFailoverTest extends ForcedScenario {
     }
 
     @SeededTest
+    void findsALostKeyOnTheShardThatTookItOver(long seed) {
+        startWithOneRegion(seed, 2);
+        setBankConnected(false);
+        PacketFilter stall = stallReplication();
+        PayoutRequest request = clients.createRequest(0, 0);
+        String key = write(clients.createSession(Site.WEST), request);
+        loseEast();
+        stall.remove();
+        forceFailover();
+        setBankConnected(true);
+        confirmAndSignOff();
+        getMachine("router-east").start();
+        write(
+                clients.createSession(Site.EAST),
+                request.toBuilder()
+                        .setAccountId(clients.createRequest(1, 0).getAccountId())
+                        .build());
+
+        // The router in the west still has a hint to shard 0.
+        assertThat(tryRead(clients.createSession(Site.WEST), key, ZERO_BUDGET)).isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
     void rebuildsALostClaimBeforeAnotherShardCanTakeItsKey(long seed) {
         startWithOneRegion(seed, 3);
         setBankConnected(false);
