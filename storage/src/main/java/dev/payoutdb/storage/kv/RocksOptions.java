@@ -8,6 +8,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteOptions;
 
 /** The native option objects of one store. Memory is bounded by three memtables and the block cache: 64 MiB. */
@@ -17,10 +18,13 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long MEMTABLE_BYTES = 16L << 20;
     private static final long BLOCK_CACHE_BYTES = 16L << 20;
+    private static final long BASE_LEVEL_BYTES = 48L << 20;
+    private static final long FILE_BYTES = 32L << 20;
 
     private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5);
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final SstPartitionerFixedPrefixFactory tablePartitioner = new SstPartitionerFixedPrefixFactory(1);
     private final Options databaseOptions = new Options();
 
     RocksOptions() {
@@ -46,6 +50,11 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxWriteBufferNumber(3)
                 // Each file of level 0 spans all tables, so that its compaction rewrites the whole next level.
                 .setLevel0FileNumCompactionTrigger(6)
+                // So that level stays small. Below it, a file has rows of one table, and new key ranges move down
+                // without a rewrite.
+                .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
+                .setTargetFileSizeBase(FILE_BYTES)
+                .setSstPartitionerFactory(tablePartitioner)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
                 .setAllowConcurrentMemtableWrite(false)
@@ -75,6 +84,7 @@ final class RocksOptions implements AutoCloseable {
     public void close() {
         databaseOptions.close();
         writeOptions.close();
+        tablePartitioner.close();
         bloomFilter.close();
         blockCache.close();
     }
