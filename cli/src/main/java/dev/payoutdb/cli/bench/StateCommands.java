@@ -102,7 +102,9 @@ final class StateCommands {
         }
     }
 
-    @Command(name = "fill", description = "Give a new, stopped local cluster of one shard a history of paid payouts.")
+    @Command(
+            name = "fill",
+            description = "Add paid payouts to a stopped local cluster of one shard, until it has --payouts.")
     static final class FillCommand implements Callable<Integer> {
         @Mixin
         LogOptions log;

@@ -100,10 +100,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
                 (peer, fetch) -> role instanceof Primary primary && primary.isSearched(peer, fetch),
-                () -> role instanceof Primary primary ? primary.getNodeTrimPosition() : 0,
+                this::getTrimPosition,
                 () -> role instanceof Primary primary && primary.holdsFetches(),
                 snapshotLoader::awaitsBodySearch);
-        snapshotServer = new SnapshotServer(context, store);
+        snapshotServer = new SnapshotServer(context, nodeScope, store);
         stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);
         digests = new GapDigests(context, nodeScope);
@@ -159,6 +159,12 @@ public final class Node implements ReadHost, FailureDetector.Host {
         return context.getState();
     }
 
+    private long getTrimPosition() {
+        return role instanceof Primary primary
+                ? Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition())
+                : 0;
+    }
+
     private void runMaintenance() {
         context.stateMachine().writeIfDue();
         logServer.answerFetches();
@@ -185,8 +191,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             snapshotLoader
                     .getDiscardGuard()
                     .recordSearch(primary.getEpoch(), context.getLog().getCommittedPosition());
-            context.stateMachine()
-                    .trimLog(Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition()));
+            context.stateMachine().trimLog(getTrimPosition());
         }
     }
 

@@ -5,6 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.KeyValueStore.Row;
+import dev.payoutdb.storage.kv.StoreFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,6 +35,8 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     /** The keys whose block fails its checksum. A newer version of the row does not make a scan of it succeed. */
     private final NavigableSet<byte[]> damagedKeys = new TreeSet<>(KEY_ORDER);
+
+    private final SimulatedStoreFiles files = new SimulatedStoreFiles(this, rows);
 
     private boolean damageFound;
     private int openSnapshotCount;
@@ -149,8 +154,14 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     }
 
     @Override
+    public StoreFiles getFiles() {
+        return files;
+    }
+
+    @Override
     public void discardStaged() {
         faults.checkPower();
+        files.discardCopy();
         stagedRows.clear();
     }
 

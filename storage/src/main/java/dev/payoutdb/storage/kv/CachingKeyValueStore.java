@@ -156,6 +156,11 @@ public final class CachingKeyValueStore implements KeyValueStore {
     }
 
     @Override
+    public StoreFiles getFiles() {
+        return store.getFiles();
+    }
+
+    @Override
     public void discardStaged() {
         store.discardStaged();
     }

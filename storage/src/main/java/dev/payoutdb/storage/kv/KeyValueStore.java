@@ -38,7 +38,13 @@ public interface KeyValueStore extends AutoCloseable {
     /** As {@link Snapshot#scan}, for the staged rows. */
     List<Row> scanStaged(byte[] startKey, int maxBytes);
 
+    /** Also discards an unfinished copy of files. */
     void discardStaged();
+
+    /** Returns the store's files. Only a node's store has to support this. */
+    default StoreFiles getFiles() {
+        throw new UnsupportedOperationException("This store cannot be copied as files");
+    }
 
     /**
      * Replaces all rows with the staged ones, atomically and durably, blocking. Without staged rows it empties the store.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The directories of one store: the database in use, the one that will replace it, and those that it replaced. */
 final class RocksDirectories {
@@ -21,12 +22,20 @@ final class RocksDirectories {
 
     private final Path discarded;
 
+    /** Holds the files of another store while they are incomplete. */
+    private final Path copy;
+
+    private final Path checkpoints;
+    private final AtomicLong checkpointCount = new AtomicLong();
+
     RocksDirectories(Path root) {
         this.root = root;
         current = root.resolve("current");
         loading = root.resolve("staged");
         loaded = root.resolve("loaded");
         discarded = root.resolve("discarded");
+        copy = root.resolve("copy");
+        checkpoints = root.resolve("checkpoints");
     }
 
     /** Completes or undoes a replacement that a crash interrupted, and returns the directory of the database in use. */
@@ -50,6 +59,25 @@ final class RocksDirectories {
     Path createStaged() throws IOException {
         Directories.createPrivateDirectory(loading);
         return loading;
+    }
+
+    Path getCopyPath() {
+        return copy;
+    }
+
+    void stageCopy() throws IOException {
+        deleteStaged();
+        Directories.syncDirectory(copy);
+        moveDurably(copy, loading);
+    }
+
+    Path chooseCheckpointPath() throws IOException {
+        Directories.createPrivateDirectory(checkpoints);
+        return checkpoints.resolve(Long.toString(checkpointCount.incrementAndGet()));
+    }
+
+    void deleteCheckpoints() throws IOException {
+        deleteIfExists(checkpoints);
     }
 
     void deleteStaged() throws IOException {
@@ -82,7 +110,7 @@ final class RocksDirectories {
         Directories.syncDirectory(root);
     }
 
-    private static void deleteIfExists(Path directory) throws IOException {
+    static void deleteIfExists(Path directory) throws IOException {
         if (Files.exists(directory)) {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }

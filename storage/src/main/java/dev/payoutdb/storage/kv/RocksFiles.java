@@ -36,7 +36,7 @@ final class RocksFiles {
         }
     }
 
-    private static void verifyTable(Path file, boolean usesDirectReads) throws RocksDBException {
+    static void verifyTable(Path file, boolean usesDirectReads) throws RocksDBException {
         // New options have an empty block cache, so that the index and the filter are read too.
         try (RocksOptions options = new RocksOptions();
                 SstFileReader reader =

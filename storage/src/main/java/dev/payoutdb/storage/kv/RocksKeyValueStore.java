@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.disk.DurableFiles;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.KeyValueStore.Row;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +55,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     private static final Duration MANIFEST_CHANGE_DELAY = Duration.ofMillis(100);
 
     @FunctionalInterface
-    private interface Operation<T extends @Nullable Object> {
+    interface Operation<T extends @Nullable Object> {
         T run(RocksDB database) throws IOException, RocksDBException;
     }
 
@@ -84,6 +86,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         RocksKeyValueStore store = new RocksKeyValueStore(directory);
         try {
             store.openDatabase();
+            store.directories.deleteCheckpoints();
             return store;
         } catch (IOException | RocksDBException e) {
             store.close();
@@ -203,22 +206,32 @@ public final class RocksKeyValueStore implements KeyValueStore {
         });
     }
 
-    /** Damage among the staged rows does not count as the store's. */
     private <T> T runOnStaged(String name, Operation<T> operation) {
-        return runOperation(name, _ -> {
+        return runOnOtherFiles(name, _ -> {
+            RocksDB staged = stagedDatabase;
+            if (staged == null) {
+                staged = RocksDB.open(
+                        options.getDatabaseOptions(), directories.createStaged().toString());
+                stagedDatabase = staged;
+            }
+            return operation.run(staged);
+        });
+    }
+
+    /** Damage among staged or copied files does not count as the store's. */
+    <T> T runOnOtherFiles(String name, Operation<T> operation) {
+        return runOperation(name, handle -> {
             try {
-                RocksDB staged = stagedDatabase;
-                if (staged == null) {
-                    staged = RocksDB.open(
-                            options.getDatabaseOptions(),
-                            directories.createStaged().toString());
-                    stagedDatabase = staged;
-                }
-                return operation.run(staged);
+                return operation.run(handle);
             } catch (RocksDBException e) {
                 throw wrapFailure(name, e);
             }
         });
+    }
+
+    @Override
+    public StoreFiles getFiles() {
+        return new RocksStoreFiles(this, directories);
     }
 
     @Override
@@ -298,6 +311,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         runOperation("discard the staged rows of", _ -> {
             closeStagedDatabase();
             directories.deleteStaged();
+            RocksDirectories.deleteIfExists(directories.getCopyPath());
             return true;
         });
     }
@@ -313,6 +327,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
                 }
                 closeDatabases();
                 directories.retireCurrent(archive);
+                RocksDirectories.deleteIfExists(directories.getCopyPath());
                 openDatabase();
                 return true;
             });
@@ -370,7 +385,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         }
     }
 
-    private void closeStagedDatabase() throws RocksDBException {
+    void closeStagedDatabase() throws RocksDBException {
         RocksDB staged = stagedDatabase;
         if (staged != null) {
             stagedDatabase = null;
@@ -378,7 +393,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         }
     }
 
-    private <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
+    <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
         handleLock.readLock().lock();
         try {
             RocksDB handle = database;

@@ -58,7 +58,8 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
                 .setAllowConcurrentMemtableWrite(false)
-                .setMaxBackgroundJobs(2)
+                // One flush and one compaction, and two more compactions only when that one falls behind.
+                .setMaxBackgroundJobs(4)
                 .setMaxFileOpeningThreads(1)
                 .setBytesPerSync(1 << 20)
                 // The default preallocates tens of MiB for each store's manifest and unused write-ahead log.

@@ -2,17 +2,22 @@ package dev.payoutdb.server.node.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.log.ShardLog;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Replaces a follower's old or damaged state with a copy of another node's. The state may be the last in its region, so
  * it stays until the copy is complete and durable.
  */
-public final class SnapshotLoader implements SnapshotTransfer.Listener {
+public final class SnapshotLoader implements StateTransfer.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
 
     private final ShardContext context;
@@ -30,7 +35,10 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     private final StoreTaskQueue storeTasks;
     private final LogDiscardGuard discardGuard = new LogDiscardGuard();
 
-    private @Nullable SnapshotTransfer transfer;
+    /** The peers whose files are not requested again in this load. */
+    private final Set<String> excludedFileSources = new HashSet<>();
+
+    private @Nullable StateTransfer transfer;
     private boolean installing;
     private boolean awaitsBodySearch;
 
@@ -57,7 +65,7 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     }
 
     public Optional<String> findSource() {
-        return Optional.ofNullable(transfer).map(SnapshotTransfer::getSource);
+        return Optional.ofNullable(transfer).map(StateTransfer::getSource);
     }
 
     /** Archives the log and the state, which have records that a forced failover discarded, and leaves the node empty. */
@@ -93,14 +101,35 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
         return discardGuard;
     }
 
-    /** Starts a transfer from {@code source}, unless one is running. */
-    void load(String source) {
+    /** Starts a transfer from {@code source}, or from a nearer node, unless one is running. The shard has reached {@code committed}. */
+    void load(String source, LogPoint committed) {
         if (transfer == null) {
-            LOG.info("Loading a snapshot from node={}", source);
             mayHaveStagedRows = true;
-            transfer = new SnapshotTransfer(context, store, storeTasks, source, this);
+            transfer = createTransfer(source, committed);
+            LOG.info("Loading a snapshot from node={}", transfer.getSource());
             transfer.start();
         }
+    }
+
+    void load(String source) {
+        load(source, context.getCommitted());
+    }
+
+    private StateTransfer createTransfer(String source, LogPoint committed) {
+        Optional<String> fileSource = context.getPeerNodes().stream()
+                .filter(peer ->
+                        (context.isInOwnSite(peer) || peer.equals(source)) && !excludedFileSources.contains(peer))
+                .min(Comparator.comparing(source::equals));
+        if (fileSource.isEmpty() || committed.getPosition() < context.getSetting(Setting.FILE_COPY_MIN_POSITIONS)) {
+            return new SnapshotTransfer(context, store, storeTasks, source, this);
+        }
+        // Another node's state is useful only if the log that continues it is still retained.
+        LogPoint oldestApplied = fileSource.get().equals(source)
+                ? LogPoint.getDefaultInstance()
+                : Protos.createPoint(
+                        committed.getEpoch(),
+                        Math.max(0, committed.getPosition() - context.getSetting(Setting.NODE_RETENTION_POSITIONS)));
+        return new FileTransfer(context, store, storeTasks, fileSource.get(), oldestApplied, this);
     }
 
     /** Ends the transfer, and keeps its rows for the next one. */
@@ -171,12 +200,23 @@ public final class SnapshotLoader implements SnapshotTransfer.Listener {
     @Override
     public void onFailed(String reason) {
         LOG.warn("The snapshot from node={} is interrupted: {}", findSource().orElseThrow(), reason);
+        if (transfer instanceof FileTransfer files) {
+            excludedFileSources.add(files.getSource());
+            if (files.shouldKeepRows()) {
+                excludedFileSources.addAll(context.getPeerNodes());
+                storeTasks.addStagingTask(
+                        store, nodeScope, store.getFiles()::stageRowsOfPartialCopy, () -> {}, LOG::warn);
+            }
+        } else if (requireNonNull(transfer).getReceivedBytes() == 0) {
+            excludedFileSources.clear();
+        }
         cancel();
     }
 
     private void installStaged(boolean archive) {
         storeTasks.addTask(() -> store.installStaged(archive), () -> {
             installing = false;
+            excludedFileSources.clear();
 
             mayHaveStagedRows = false;
             context.stateMachine().finishReload();

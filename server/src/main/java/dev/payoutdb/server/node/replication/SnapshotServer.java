@@ -6,80 +6,111 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
-import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.proto.StoreFile;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.StoreFiles;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves consistent copies of the key-value store to nodes that cannot catch up from the log, or whose state is damaged. */
 public final class SnapshotServer implements StateListener {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotServer.class);
     private static final long IDLE_TIMEOUT_MS = 15_000;
     private static final int PAGES_PER_REPLY = 4;
 
-    /** Bounds the heap that the log's index takes for a slow reader, which then loads the rows that have changed. */
-    private static final long MAX_RETAINED_POSITIONS = 3_000_000;
+    private static final int MAX_FILE_PAGE_BYTES = 2 << 20;
 
-    /** One reader, from its first read until it has caught up from the log. */
+    /** One reader, from its first read until it has installed the snapshot. */
     private static final class Session {
         final long loadId;
         final long snapshotId;
         final KeyValueStore.Snapshot snapshot;
         final ByteString header;
-        long retainedPosition;
+
+        /** Only the queued tasks use it. */
+        StoreFiles.@Nullable Checkpoint checkpoint;
+
         long lastContactAtMs;
         boolean hasSentLastPage;
-        boolean loaded;
+        volatile boolean closed;
 
         Session(long loadId, long snapshotId, KeyValueStore.Snapshot snapshot, ByteString header) {
             this.loadId = loadId;
             this.snapshotId = snapshotId;
             this.snapshot = snapshot;
             this.header = header;
-            retainedPosition = ShardState.parseApplied(header).getPosition();
+        }
+
+        long getPosition() {
+            return ShardState.parseApplied(header).getPosition();
         }
     }
 
     private final ShardContext context;
     private final KeyValueStore store;
+    private final Scope nodeScope;
+    private final StoreTaskQueue storeTasks;
+    private final SnapshotRetention retention;
     private final Map<String, Session> sessions = new TreeMap<>();
 
-    public SnapshotServer(ShardContext context, KeyValueStore store) {
+    public SnapshotServer(ShardContext context, Scope nodeScope, KeyValueStore store) {
         this.context = context;
+        this.nodeScope = nodeScope;
         this.store = store;
+        storeTasks = new StoreTaskQueue(context.environment().loop(), nodeScope);
+        retention = new SnapshotRetention(context);
     }
 
     static int getMaxPageBytes(ShardContext context) {
         return PAGES_PER_REPLY * context.getPageBytes();
     }
 
+    /** Reads the store on another thread, and answers all requests in order, on which a reader's keep-alive relies. */
     public void receive(String reader, Envelope request) {
         SnapshotRead read = request.getSnapshotRead();
-        SnapshotPage.Builder page = SnapshotPage.newBuilder().setStartKey(read.getStartKey());
-        if (!read.getKeepAlive()) {
-            findSession(reader, read)
-                    .or(() -> openSession(reader, read))
-                    .ifPresentOrElse(session -> fillPage(page, session, read), () -> page.setExpired(true));
+        if (read.getRetainedPosition() > 0) {
+            retention.retainAfter(reader, read.getRetainedPosition());
         }
+        Optional<Session> session = read.getKeepAlive()
+                ? Optional.empty()
+                : findSession(reader, read).or(() -> openSession(reader, read));
+        SnapshotPage.Builder page = SnapshotPage.newBuilder()
+                .setStartKey(read.getStartKey())
+                .setExpired(session.isEmpty() && !read.getKeepAlive());
         recordContact(reader);
-        context.send(reader, Protos.createReply(request).setSnapshotPage(page));
+        int maxPageBytes = getMaxPageBytes(context);
+        storeTasks.addTask(() -> session.ifPresent(open -> fillPage(page, open, read, maxPageBytes)), () -> {
+            session.ifPresent(open -> open.hasSentLastPage |= ShardState.isAfterHeaderKey(page.getEndKey()));
+            context.send(reader, Protos.createReply(request).setSnapshotPage(page));
+        });
+    }
+
+    private static boolean isFirstRead(SnapshotRead read) {
+        return read.getStartKey().isEmpty() && read.getFileName().isEmpty();
     }
 
     /** A repeated first read may create a second snapshot, whose pages must not continue those of the first. */
     private Optional<Session> findSession(String reader, SnapshotRead read) {
         return Optional.ofNullable(sessions.get(reader))
-                .filter(session -> !session.loaded
-                        && read.getSnapshotId()
-                                == (read.getStartKey().isEmpty() ? session.loadId : session.snapshotId));
+                .filter(session -> read.getSnapshotId() == (isFirstRead(read) ? session.loadId : session.snapshotId));
     }
 
     private Optional<Session> openSession(String reader, SnapshotRead read) {
-        if (!read.getStartKey().isEmpty() || context.getState().isReloading()) {
+        if (!isFirstRead(read)
+                || context.getState().isReloading()
+                || (read.getListsFiles() && store.findDamage().isPresent())) {
             return Optional.empty();
         }
         KeyValueStore.Snapshot snapshot = store.createSnapshot();
@@ -92,22 +123,53 @@ public final class SnapshotServer implements StateListener {
                 new Session(read.getSnapshotId(), context.environment().createRandomId(), snapshot, header.get());
         Session replaced = sessions.put(reader, session);
         if (replaced != null) {
-            replaced.snapshot.close();
+            closeSession(replaced);
         }
+        retention.retainAfter(reader, session.getPosition());
         return Optional.of(session);
     }
 
-    private void fillPage(SnapshotPage.Builder page, Session session, SnapshotRead read) {
+    private void fillPage(SnapshotPage.Builder page, Session session, SnapshotRead read, int maxPageBytes) {
         page.setSnapshotId(session.snapshotId).setHeader(session.header);
         try {
-            SnapshotPages.fillPage(page, session.snapshot, read, getMaxPageBytes(context));
-            session.hasSentLastPage |= ShardState.isAfterHeaderKey(page.getEndKey());
+            if (read.getListsFiles() || !read.getFileName().isEmpty()) {
+                fillFilePage(page, session, read);
+            } else {
+                SnapshotPages.fillPage(page, session.snapshot, read, maxPageBytes);
+            }
         } catch (DamagedStoreException _) {
             page.setExpired(true).setUnreadable(true);
+        } catch (IllegalStateException e) {
+            if (!session.closed) {
+                throw e;
+            }
+            page.setExpired(true);
+        }
+    }
+
+    private void fillFilePage(SnapshotPage.Builder page, Session session, SnapshotRead read) {
+        try {
+            if (session.checkpoint == null) {
+                session.checkpoint = store.getFiles().createCheckpoint();
+            }
+            List<StoreFile> files = session.checkpoint.listFiles();
+            if (read.getListsFiles()) {
+                page.addAllFiles(files);
+            } else if (files.stream().anyMatch(file -> file.getName().equals(read.getFileName()))) {
+                page.setFileBytes(session.checkpoint.readFile(
+                        read.getFileName(),
+                        read.getFileOffset(),
+                        Math.clamp(read.getMaxBytes(), 1, MAX_FILE_PAGE_BYTES)));
+            }
+        } catch (UncheckedIOException e) {
+            // The reader takes another source. This node's own reads and writes may still work.
+            LOG.warn("Cannot serve the files of the state", e);
+            page.setExpired(read.getListsFiles());
         }
     }
 
     private void recordContact(String reader) {
+        retention.recordContact(reader);
         Session session = sessions.get(reader);
         if (session != null) {
             session.lastContactAtMs = context.getMonotonicMs();
@@ -118,29 +180,19 @@ public final class SnapshotServer implements StateListener {
     public void observeFetch(String follower, Fetch fetch) {
         Session session = sessions.get(follower);
         long position = fetch.getCommitted().getPosition();
-        if (session != null && session.hasSentLastPage && position >= session.retainedPosition) {
-            session.snapshot.close();
-            session.loaded = true;
-            session.retainedPosition = position;
-            recordContact(follower);
-            if (context.getLog().getCommittedPosition() - position
-                    <= context.getSetting(Setting.NODE_RETENTION_POSITIONS)) {
-                sessions.remove(follower);
-            }
+        retention.observeFetch(follower, position);
+        if (session != null && session.hasSentLastPage && position >= session.getPosition()) {
+            closeSessions(session::equals);
         }
     }
 
     /** Returns the position after which the log must stay, so that the followers can continue from their snapshots. */
     public long getRetainedPosition() {
-        return Math.max(
-                sessions.values().stream()
-                        .mapToLong(session -> session.retainedPosition)
-                        .min()
-                        .orElse(Long.MAX_VALUE),
-                context.getLog().getCommittedPosition() - MAX_RETAINED_POSITIONS);
+        return retention.getRetainedPosition();
     }
 
     public void closeIdleSessions() {
+        retention.removeReadersSilentFor(IDLE_TIMEOUT_MS);
         closeSessions(session -> context.getMonotonicMs() - session.lastContactAtMs > IDLE_TIMEOUT_MS);
     }
 
@@ -154,7 +206,16 @@ public final class SnapshotServer implements StateListener {
     }
 
     private void closeSessions(Predicate<Session> filter) {
-        sessions.values().stream().filter(filter).forEach(session -> session.snapshot.close());
+        sessions.values().stream().filter(filter).forEach(this::closeSession);
         sessions.values().removeIf(filter);
+    }
+
+    private void closeSession(Session session) {
+        session.closed = true;
+        session.snapshot.close();
+        if (!nodeScope.isClosed()) {
+            storeTasks.addTask(
+                    () -> Optional.ofNullable(session.checkpoint).ifPresent(StoreFiles.Checkpoint::close), () -> {});
+        }
     }
 }

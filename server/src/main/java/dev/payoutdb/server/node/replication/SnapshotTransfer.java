@@ -1,15 +1,10 @@
 package dev.payoutdb.server.node.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.LogPoint;
-import dev.payoutdb.core.proto.LogSummaryQuery;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.core.proto.StateHeader;
-import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
@@ -20,15 +15,12 @@ import dev.payoutdb.storage.kv.KeyValueStore.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the staged rows equal to one snapshot of one source. It requests no row that this node has, either staged by an
  * earlier transfer or in its state, and no timeout limits a page's duration. See journal/snapshot-transfer.md.
  */
-final class SnapshotTransfer {
-    private static final long KEEP_ALIVE_INTERVAL_MS = 1_000;
-    private static final long SOURCE_TIMEOUT_MS = 10_000;
+final class SnapshotTransfer implements StateTransfer {
     private static final long TARGET_PAGE_DURATION_MS = 1_000;
     private static final long CATCH_UP_POLL_INTERVAL_MS = 250;
     private static final long CATCH_UP_TIMEOUT_MS = 5_000;
@@ -36,22 +28,13 @@ final class SnapshotTransfer {
     /** The smallest page is this fraction of the largest. */
     private static final int PAGE_SIZE_RANGE = 256;
 
-    /** The loader that owns the transfer. */
-    interface Listener {
-        /** Returns whether a snapshot that ends at {@code applied} may replace this node's state. */
-        boolean canInstall(LogPoint applied);
-
-        void onComplete(StateHeader header);
-
-        void onFailed(String reason);
-    }
-
     private final ShardContext context;
     private final Scope scope;
     private final KeyValueStore store;
     private final StoreTaskQueue storeTasks;
     private final String source;
     private final Listener listener;
+    private final SnapshotChannel channel;
 
     /** A random ID until the first page, and then the source's. */
     private long snapshotId;
@@ -59,10 +42,6 @@ final class SnapshotTransfer {
     private StateHeader header = StateHeader.getDefaultInstance();
     private int pageBytes;
     private long receivedBytes;
-    private long lastContactAtMs;
-    private @Nullable PageRequest outstanding;
-
-    private record PageRequest(SnapshotRead read, List<Row> knownRows, long sentAtMs, Cancellable subscription) {}
 
     SnapshotTransfer(
             ShardContext context, KeyValueStore store, StoreTaskQueue storeTasks, String source, Listener listener) {
@@ -74,56 +53,28 @@ final class SnapshotTransfer {
         scope = context.createScope();
         snapshotId = context.environment().createRandomId();
         pageBytes = Math.ceilDiv(context.getPageBytes(), 16);
-        lastContactAtMs = context.getMonotonicMs();
+        channel = new SnapshotChannel(context, scope, source);
     }
 
-    void start() {
-        scope.repeat(KEEP_ALIVE_INTERVAL_MS, this::checkSource);
+    @Override
+    public void start() {
+        channel.start(() -> SnapshotChannel.SOURCE_TIMEOUT_MS, () -> listener.onFailed("it does not answer"));
         requestPage(ByteString.EMPTY);
     }
 
-    void close() {
-        endRequest();
+    @Override
+    public void close() {
         scope.close();
     }
 
-    String getSource() {
+    @Override
+    public String getSource() {
         return source;
     }
 
-    long getReceivedBytes() {
+    @Override
+    public long getReceivedBytes() {
         return receivedBytes;
-    }
-
-    /** Tests the source on the control lane, where no page delays the reply, and keeps its snapshot open. */
-    private void checkSource() {
-        if (context.getMonotonicMs() - lastContactAtMs > SOURCE_TIMEOUT_MS) {
-            listener.onFailed("it does not answer");
-            return;
-        }
-        scope.request(
-                source,
-                context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance()),
-                SOURCE_TIMEOUT_MS,
-                _ -> lastContactAtMs = context.getMonotonicMs(),
-                () -> {});
-        PageRequest request = outstanding;
-        if (request != null) {
-            scope.request(
-                    source,
-                    context.createMessage()
-                            .setSnapshotRead(SnapshotRead.newBuilder().setKeepAlive(true)),
-                    SOURCE_TIMEOUT_MS,
-                    _ -> resendIfOutstanding(request),
-                    () -> {});
-        }
-    }
-
-    /** A connection keeps the order of replies, so a page that a later keep-alive has overtaken is lost. */
-    private void resendIfOutstanding(PageRequest request) {
-        if (request.equals(outstanding)) {
-            sendRead(request.read(), request.knownRows());
-        }
     }
 
     private void requestPage(ByteString startKey) {
@@ -141,7 +92,7 @@ final class SnapshotTransfer {
                     }
                     SnapshotPages.addKnownRows(read, knownRows);
                 },
-                () -> sendRead(read.build(), knownRows));
+                () -> channel.readPage(read.build(), (page, durationMs) -> receivePage(page, knownRows, durationMs)));
     }
 
     /** Returns rows of this node's state, and none at its end or at damage. */
@@ -153,30 +104,7 @@ final class SnapshotTransfer {
         }
     }
 
-    private void sendRead(SnapshotRead read, List<Row> knownRows) {
-        endRequest();
-        outstanding = new PageRequest(
-                read,
-                knownRows,
-                context.getMonotonicMs(),
-                context.messenger()
-                        .subscribe(
-                                source,
-                                context.createMessage().setSnapshotRead(read),
-                                reply -> receivePage(reply.getSnapshotPage())));
-    }
-
-    private void endRequest() {
-        if (outstanding != null) {
-            outstanding.subscription().cancel();
-            outstanding = null;
-        }
-    }
-
-    private void receivePage(SnapshotPage page) {
-        PageRequest request = requireNonNull(outstanding);
-        endRequest();
-        lastContactAtMs = context.getMonotonicMs();
+    private void receivePage(SnapshotPage page, List<Row> knownRows, long durationMs) {
         if (page.getExpired() && !page.getUnreadable()) {
             listener.onFailed("it has no open snapshot");
             return;
@@ -190,9 +118,9 @@ final class SnapshotTransfer {
             copyOwnRows(ShardState.alignSpliceKey(page.getStartKey()), page.getStartKey(), context.getMonotonicMs());
         } else {
             receivedBytes += page.getSerializedSize();
-            adaptPageSize(context.getMonotonicMs() - request.sentAtMs());
+            adaptPageSize(durationMs);
             runOnStore(
-                    () -> store.writeStaged(SnapshotPages.createMutations(page, request.knownRows())),
+                    () -> store.writeStaged(SnapshotPages.createMutations(page, knownRows)),
                     () -> continueAt(page.getEndKey()));
         }
     }
@@ -277,23 +205,6 @@ final class SnapshotTransfer {
     }
 
     private void runOnStore(Runnable work, Runnable onComplete) {
-        List<DamagedStoreException> failures = new ArrayList<>(1);
-        storeTasks.addTask(
-                () -> {
-                    try {
-                        work.run();
-                    } catch (DamagedStoreException e) {
-                        failures.add(e);
-                        store.discardStaged();
-                    }
-                },
-                scope.guard(() -> {
-                    if (failures.isEmpty()) {
-                        onComplete.run();
-                    } else {
-                        listener.onFailed("the staged rows were damaged: "
-                                + failures.getFirst().getMessage());
-                    }
-                }));
+        storeTasks.addStagingTask(store, scope, work, onComplete, listener::onFailed);
     }
 }

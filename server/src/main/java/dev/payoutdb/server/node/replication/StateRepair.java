@@ -45,7 +45,7 @@ public final class StateRepair {
                 .forEach(node -> context.send(
                         node, context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance())));
         if (attemptCount > 0 && !sources.isEmpty()) {
-            loader.load(sources.get((attemptCount - 1) % sources.size()));
+            loader.load(sources.get((attemptCount - 1) % sources.size()), context.getCommitted());
         }
         attemptCount++;
     }

@@ -2,10 +2,15 @@ package dev.payoutdb.server.node.replication;
 
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.storage.kv.DamagedStoreException;
+import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Runs operations on the staged rows on other threads, one at a time and in order. */
+/** Runs operations of the store on other threads, one at a time and in order. */
 final class StoreTaskQueue {
     private final EventLoop loop;
     private final Scope nodeScope;
@@ -33,5 +38,30 @@ final class StoreTaskQueue {
         if (tasks.size() == 1) {
             tasks.getFirst().run();
         }
+    }
+
+    /** Adds a task of a transfer with {@code scope}. Damage discards the staged rows, and is reported to {@code onFailed}. */
+    void addStagingTask(
+            KeyValueStore store, Scope scope, Runnable work, Runnable onComplete, Consumer<String> onFailed) {
+        List<DamagedStoreException> failures = new ArrayList<>(1);
+        addTask(
+                () -> {
+                    try {
+                        if (!scope.isClosed()) {
+                            work.run();
+                        }
+                    } catch (DamagedStoreException e) {
+                        failures.add(e);
+                        store.discardStaged();
+                    }
+                },
+                scope.guard(() -> {
+                    if (failures.isEmpty()) {
+                        onComplete.run();
+                    } else {
+                        onFailed.accept("the staged rows were damaged: "
+                                + failures.getFirst().getMessage());
+                    }
+                }));
     }
 }

@@ -58,6 +58,10 @@ public final class ShardState implements StateView {
         load();
     }
 
+    public static byte[] getHeaderKey() {
+        return StateTables.HEADER_KEY.clone();
+    }
+
     /** Returns whether {@code key} is that of the header, which sorts after every other row of the store. */
     public static boolean isHeaderKey(byte[] key) {
         return Arrays.equals(key, StateTables.HEADER_KEY);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -48,12 +49,18 @@ public record ShardFiller(long payoutCount, int accountCount, boolean hasRandomK
         try (OfflineStore store = new OfflineStore(directory, topology)) {
             store.openState();
             long existingCount = store.readState(state -> state.getHeader().getPayoutCount());
-            checkArgument(existingCount == 0, "The cluster must have no payouts, and has %s", existingCount);
-            SyntheticLog log = new SyntheticLog(store.getLogEnd(), accountCount, hasRandomKeys);
+            // An earlier fill has used only the keys of earlier blocks.
+            long firstBlock = Math.ceilDiv(existingCount, SyntheticLog.BLOCK_PAYOUT_COUNT);
+            LogPoint end = store.getLogEnd();
+            SyntheticLog log = new SyntheticLog(
+                    Protos.createPoint(
+                            end.getEpoch(), end.getPosition() - firstBlock * SyntheticLog.BLOCK_RECORD_COUNT),
+                    accountCount,
+                    hasRandomKeys);
             long blockCount = Math.ceilDiv(payoutCount, SyntheticLog.BLOCK_PAYOUT_COUNT);
-            CompletableFuture<List<LogChunk>> next = startStep(log, 0, blockCount);
-            for (long block = 0; block < blockCount; block += BLOCKS_PER_STEP) {
-                if (block % BLOCKS_PER_REPORT == 0) {
+            CompletableFuture<List<LogChunk>> next = startStep(log, firstBlock, blockCount);
+            for (long block = firstBlock; block < blockCount; block += BLOCKS_PER_STEP) {
+                if (block % BLOCKS_PER_REPORT < BLOCKS_PER_STEP) {
                     progress.accept("Applied %,d payouts".formatted(block * SyntheticLog.BLOCK_PAYOUT_COUNT));
                 }
                 List<LogChunk> chunks = next.join();

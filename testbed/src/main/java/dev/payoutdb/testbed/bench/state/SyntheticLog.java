@@ -34,7 +34,7 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
     private static final int CHUNK_PAYOUT_COUNT = 40;
     private static final int BATCH_PAYOUT_COUNT = 200;
     private static final int BATCH_COUNT = BLOCK_PAYOUT_COUNT / BATCH_PAYOUT_COUNT;
-    private static final int BLOCK_RECORD_COUNT = 2 * BLOCK_PAYOUT_COUNT + 2 * BATCH_COUNT;
+    static final int BLOCK_RECORD_COUNT = 2 * BLOCK_PAYOUT_COUNT + 2 * BATCH_COUNT;
     private static final int PAY_RUN_PAYOUT_COUNT = 25_000;
 
     String formatKey(long index) {
