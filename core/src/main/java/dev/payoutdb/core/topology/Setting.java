@@ -41,6 +41,8 @@ public enum Setting {
     NODE_MAX_LAG_POSITIONS(1_500_000, 0, Integer.MAX_VALUE),
     /** The log position from which a snapshot is copied as files. A smaller state is sent as the rows that differ. */
     FILE_COPY_MIN_POSITIONS(1_000_000, 0, 1L << 60),
+    /** The log position from which a node prefetches the uncached rows of a read on another thread. */
+    PREFETCH_MIN_POSITIONS(10_000_000, 0, 1L << 60),
     /** The number of index entries at which a witness refuses appends. Many small chunks share one. */
     WITNESS_CAPACITY_CHUNKS(12 << 20, 1, Integer.MAX_VALUE),
     /** The journal size at which a witness refuses appends, unless its disk is nearly full earlier. */

@@ -50,6 +50,7 @@ public final class ClusterConfig {
                 .set(Setting.MAX_UNCOMMITTED_RECORDS, random.drawLogUniform(30, 5_000))
                 .set(Setting.WITNESS_RETENTION_POSITIONS, random.drawLogUniform(1, 300) - 1)
                 .set(Setting.FILE_COPY_MIN_POSITIONS, random.nextBoolean() ? 0 : Integer.MAX_VALUE)
+                .set(Setting.PREFETCH_MIN_POSITIONS, random.drawChance(0.25) ? 0 : Integer.MAX_VALUE)
                 .set(Setting.NODE_RETENTION_POSITIONS, random.drawLogUniform(1, 500) - 1)
                 .set(Setting.LOG_SEGMENT_BYTES, random.drawLogUniform(512, 32_768))
                 .set(Setting.RECEIPT_RETENTION_POSITIONS, random.drawLogUniform(16, 5_000))

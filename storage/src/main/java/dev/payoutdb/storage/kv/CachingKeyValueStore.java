@@ -61,6 +61,12 @@ public final class CachingKeyValueStore implements KeyValueStore {
     }
 
     @Override
+    public boolean isCached(byte[] key) {
+        RowCache cache = findCache(key);
+        return cache != null && cache.findSlot(key) != 0;
+    }
+
+    @Override
     public void write(Iterable<Mutation> mutations) {
         // Each key leaves its cache before the store changes it, so that the write stays atomic.
         updateCaches(() -> store.write(Iterables.transform(mutations, mutation -> {

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueStore extends AutoCloseable {
     byte @Nullable [] get(byte[] key);
 
+    /** Returns whether a cache probably has the row of {@code key}. It never blocks. */
+    default boolean isCached(byte[] key) {
+        return false;
+    }
+
     /**
      * Applies {@code mutations} atomically, after it has taken the last of them. Their keys are distinct. Runs of sorted
      * keys are faster to write, and a lazy iterable keeps a large write off the heap.

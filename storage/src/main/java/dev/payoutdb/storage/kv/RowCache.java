@@ -54,6 +54,7 @@ public final class RowCache implements AutoCloseable {
 
     private long nextAddress;
     private long syncedAddress;
+    private volatile long publishedAddress;
 
     RowCache(FileChannel file, long fileBytes, int slotCount) {
         checkArgument(
@@ -81,15 +82,21 @@ public final class RowCache implements AutoCloseable {
     }
 
     byte @Nullable [] get(byte[] key) {
+        long slot = findSlot(key);
+        return slot == 0 ? null : readValue(slot, key);
+    }
+
+    /** Returns the slot that probably has {@code key}, or 0 if there is none or the ring has overwritten its entry. */
+    long findSlot(byte[] key) {
         long hash = computeHash(key);
         int bucket = getBucket(hash);
         for (int index = bucket; index < bucket + BUCKET_SLOT_COUNT; index++) {
             long slot = slots.get(index);
             if (hasTag(slot, hash)) {
-                return readValue(slot, key);
+                return ((publishedAddress - slot) & ADDRESS_MASK) <= fileBytes ? slot : 0;
             }
         }
-        return null;
+        return 0;
     }
 
     private byte @Nullable [] readValue(long slot, byte[] key) {
@@ -153,6 +160,7 @@ public final class RowCache implements AutoCloseable {
     /** Adds the prepared rows, each in place of its bucket's oldest, and syncs the file on {@code executor} when it is due. */
     void publishRows(Executor executor) {
         flushBuffer();
+        publishedAddress = nextAddress;
         ImmutableLongArray rows = preparedRows.build();
         for (int index = 0; index < rows.length(); index += 2) {
             slots.setRelease(selectSlot(rows.get(index)), rows.get(index + 1));

@@ -14,6 +14,7 @@ final class PendingRead {
     final ReadQuery query;
     final long arrivalNanos;
     long queuedAtNanos;
+    boolean isPrefetched;
     /** Frees the rows that were read ahead for the request whose last query this is. */
     @Nullable
     Runnable releaseRows;

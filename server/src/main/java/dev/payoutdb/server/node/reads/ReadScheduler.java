@@ -48,6 +48,7 @@ final class ReadScheduler {
     private final ReadEvaluator evaluator;
     private final ReplyBuffer replies;
     private final QueryReadAhead readAhead;
+    private final DiskReadQueue diskReads;
     private final ReadBudget budget;
     private final ArrayDeque<PendingRead> queue = new ArrayDeque<>();
     private final ArrayDeque<PendingRead> waiting = new ArrayDeque<>();
@@ -64,7 +65,9 @@ final class ReadScheduler {
             ReadHost host,
             ReadEvaluator evaluator,
             ReplyBuffer replies,
-            QueryReadAhead readAhead) {
+            QueryReadAhead readAhead,
+            DiskReadQueue diskReads) {
+        this.diskReads = diskReads;
         this.environment = environment;
         this.loop = environment.loop();
         this.host = host;
@@ -146,6 +149,7 @@ final class ReadScheduler {
                     : MAX_SLICE_NANOS;
             long sliceNanos = Math.clamp(startNanos - sliceEndNanos, MIN_SLICE_NANOS, maxSliceNanos);
             runReads(startNanos, sharePercent == 0 ? Long.MAX_VALUE : sliceNanos);
+            diskReads.startTasks(this::enqueueReads);
         }
         replies.flush();
         sliceEndNanos = loop.nanoTime();
@@ -183,6 +187,12 @@ final class ReadScheduler {
     private int runRead(PendingRead read, long nowNanos) {
         if (read.getAgeMs(nowNanos) >= read.query.getTimeoutMs()) {
             expiredCounter.increment();
+            return 1;
+        }
+        if (diskReads.needsPrefetch(read)) {
+            if (!diskReads.offerRead(read)) {
+                refuseAsOverloaded(read);
+            }
             return 1;
         }
         ReadResult.Builder result = evaluator.evaluate(read, nowNanos);

@@ -28,7 +28,8 @@ public final class ReadService implements StateListener {
                 host,
                 new ReadEvaluator(state, host, prover, changes.getFilter()),
                 new ReplyBuffer(environment.network(), shard, this::writeRoutingHints),
-                new QueryReadAhead(environment, state, host));
+                new QueryReadAhead(environment, state, host),
+                new DiskReadQueue(environment, state));
     }
 
     public void start() {

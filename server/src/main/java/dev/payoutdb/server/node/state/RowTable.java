@@ -216,6 +216,11 @@ final class RowTable<M, I> implements WriteBackTable {
         }
     }
 
+    /** Returns whether the row of {@code key} is recent, so that reading it probably needs no disk access. */
+    boolean isCached(String key) {
+        return store.isCached(encodeKey(key)) || isInMemory(key);
+    }
+
     private boolean isInMemory(String key) {
         return dirty.containsKey(key) || packed.contains(key) || frozen.containsKey(key) || frozenPacked.contains(key);
     }

@@ -216,6 +216,11 @@ public final class ShardState implements StateView {
         rows.readForQueries(loop, tables, claimKeys, payoutKeys, () -> onLoaded.accept(rows::release));
     }
 
+    @Override
+    public Optional<QueryPrefetcher> findPrefetcher() {
+        return Optional.of(new QueryPrefetcher(this, store));
+    }
+
     /** Returns the payout that {@code replacement} names in {@code replaces}. */
     @Nullable
     StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {

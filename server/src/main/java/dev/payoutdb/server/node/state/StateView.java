@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,5 +48,10 @@ public interface StateView {
     default void readAhead(
             EventLoop loop, List<String> claimKeys, List<String> payoutKeys, Consumer<Runnable> onLoaded) {
         onLoaded.accept(() -> {});
+    }
+
+    /** Returns the prefetcher, unless the state has no disk. */
+    default Optional<QueryPrefetcher> findPrefetcher() {
+        return Optional.empty();
     }
 }
