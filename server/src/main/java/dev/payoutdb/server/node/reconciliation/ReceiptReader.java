@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
@@ -42,7 +44,11 @@ final class ReceiptReader {
     private static final int SCAN_SLICE_RECEIPTS = 500;
 
     /** {@code receipts} parses the page once, on any thread. */
-    private record QueuedPage(ReceiptPage page, Supplier<List<Receipt>> receipts) {}
+    private record QueuedPage(ReceiptPage page, Supplier<List<Receipt>> receipts) {
+        void parseReceipts() {
+            var _ = receipts.get();
+        }
+    }
 
     private final ShardContext context;
     private final AdaptiveTimeout providerTimeout = new AdaptiveTimeout(Recovery.PROVIDER_TIMEOUT_MS);
@@ -74,7 +80,7 @@ final class ReceiptReader {
         context.environment()
                 .loop()
                 .executeBlocking(
-                        queued.receipts()::get,
+                        queued::parseReceipts,
                         scope.guard(
                                 () -> processSlices(queued.receipts().get(), page.hasLogCursor(), 0, onPage, next)));
     }
@@ -267,7 +273,7 @@ final class ReceiptReader {
             if (queuedPages.size() > 1) {
                 context.environment()
                         .loop()
-                        .executeBlocking(Iterables.get(queuedPages, 1).receipts()::get, () -> {});
+                        .executeBlocking(requireNonNull(Iterables.get(queuedPages, 1))::parseReceipts, () -> {});
             }
         }
 

@@ -95,7 +95,11 @@ final class SettledBatches implements StateListener {
         if (!unscheduledDigests.isEmpty()) {
             List<Supplier<OptionalLong>> digests = List.copyOf(unscheduledDigests);
             unscheduledDigests.clear();
-            loop.executeBlocking(() -> digests.forEach(Supplier::get), () -> {});
+            loop.executeBlocking(
+                    () -> digests.forEach(digest -> {
+                        var _ = digest.get();
+                    }),
+                    () -> {});
         }
         if (coveredAfterPosition == UNLIMITED) {
             coveredAfterPosition = state.getApplied().getPosition();
