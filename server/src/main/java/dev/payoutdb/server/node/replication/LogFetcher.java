@@ -159,7 +159,7 @@ public final class LogFetcher {
                 snapshotLoader.archiveDivergedData();
             } else if (isLatest) {
                 recordSearch(reply);
-                snapshotLoader.load(source);
+                snapshotLoader.load(source, Protos.createPoint(reply.getSearchedEpoch(), reply.getCommittedPosition()));
             }
             return;
         }

@@ -111,10 +111,6 @@ public final class SnapshotLoader implements StateTransfer.Listener {
         }
     }
 
-    void load(String source) {
-        load(source, context.getCommitted());
-    }
-
     private StateTransfer createTransfer(String source, LogPoint committed) {
         Optional<String> fileSource = context.getPeerNodes().stream()
                 .filter(peer ->
