@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     /** Lies among the database's files, so that their replacement removes it. */
     private static final String DAMAGE_MARKER_NAME = "DAMAGED";
 
+    private static final int LAZY_BATCH_RESERVED_BYTES = 64 << 20;
     private static final int DIRECT_BUFFER_BYTES = 1 << 10;
     private static final Duration MANIFEST_CHANGE_DELAY = Duration.ofMillis(100);
 
@@ -108,7 +110,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
 
     private void writeBatch(RocksDB handle, Iterable<Mutation> mutations) throws RocksDBException {
-        try (WriteBatch batch = new WriteBatch();
+        // Reserved pages take no memory until they are used, where growing a large batch would copy it.
+        try (WriteBatch batch = new WriteBatch(mutations instanceof Collection ? 0 : LAZY_BATCH_RESERVED_BYTES);
                 Arena arena = Arena.ofConfined()) {
             // The JNI layer allocates and copies each array, and reads a direct buffer in place.
             ByteBuffer keyBuffer = arena.allocate(DIRECT_BUFFER_BYTES).asByteBuffer();

@@ -11,12 +11,12 @@ import org.rocksdb.Options;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteOptions;
 
-/** The native option objects of one store. Memory is bounded by three memtables and the block cache: 64 MiB. */
+/** The native option objects of one store. Two memtables and the block cache take 40 MiB, and each memtable one write more. */
 final class RocksOptions implements AutoCloseable {
     /** Pinned, so that an upgrade of the library does not change the stored format. */
     private static final int TABLE_FORMAT_VERSION = 7;
 
-    private static final long MEMTABLE_BYTES = 16L << 20;
+    private static final long MEMTABLE_BYTES = 12L << 20;
     private static final long BLOCK_CACHE_BYTES = 16L << 20;
     private static final long BASE_LEVEL_BYTES = 48L << 20;
     private static final long FILE_BYTES = 32L << 20;
@@ -47,9 +47,9 @@ final class RocksOptions implements AutoCloseable {
                 .setTableFormatConfig(tableConfig)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(MEMTABLE_BYTES)
-                .setMaxWriteBufferNumber(3)
+                .setMaxWriteBufferNumber(2)
                 // Each file of level 0 spans all tables, so that its compaction rewrites the whole next level.
-                .setLevel0FileNumCompactionTrigger(6)
+                .setLevel0FileNumCompactionTrigger(8)
                 // So that level stays small. Below it, a file has rows of one table, and new key ranges move down
                 // without a rewrite.
                 .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)

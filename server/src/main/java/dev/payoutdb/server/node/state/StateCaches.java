@@ -8,9 +8,9 @@ import java.util.Map;
 
 /** The row caches of a node, sized for a shard of 750,000 accounts that pays each of them on one day. */
 public final class StateCaches {
-    // An index is at most half full, because a full bucket loses a row. A slot takes 8 bytes of heap.
-    private static final int ACCOUNT_SLOT_COUNT = 1_500_000;
-    private static final int KEY_SLOT_COUNT = 3_000_000;
+    // An index is at most 60% full, because a full bucket loses a row. A slot takes 8 bytes of heap.
+    private static final int ACCOUNT_SLOT_COUNT = 1_250_000;
+    private static final int KEY_SLOT_COUNT = 2_500_000;
 
     private static final long ACCOUNT_FILE_BYTES = 256L << 20;
     private static final long KEY_FILE_BYTES = 512L << 20;
