@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the router of each attempt: the nearest one without a failure, or else the one whose failure is oldest.
+ * Chooses the router of each attempt: the nearest one that is not slow and has no failure, or else the one whose failure is oldest.
  *
  * <p>A router that did not answer ranks last until a probe succeeds, so no request waits for it a second time. A refusal counts
  * only against requests of the same kind, because a router that refuses reads may well accept writes.
@@ -59,17 +59,20 @@ final class RouterSelector {
 
     private final List<RouterState> routers;
     private final LongSupplier nanoClock;
+    private final RouterLatencies latencies;
 
     RouterSelector(int routerCount, LongSupplier nanoClock) {
         this.routers =
                 IntStream.range(0, routerCount).mapToObj(RouterState::new).toList();
         this.nanoClock = nanoClock;
+        latencies = new RouterLatencies(routerCount, nanoClock.getAsLong());
     }
 
     synchronized int selectRouter(boolean isRead) {
         long nowNanos = nanoClock.getAsLong();
         for (RouterState router : routers) {
             if (router.unansweredAtNanos == null
+                    && !latencies.isSlow(router.index)
                     && router.getFailureAgeNanos(isRead, nowNanos) > REFUSAL_EXPIRY_NANOS) {
                 if (router.getRefusalTime(isRead) != null) {
                     router.setRefusalTime(isRead, nowNanos);
@@ -108,5 +111,14 @@ final class RouterSelector {
         RouterState router = routers.get(index);
         router.isProbing = false;
         router.unansweredAtNanos = isAnswered ? null : nanoClock.getAsLong();
+    }
+
+    /** Returns whether the caller must now time a probe of the routers, and pass each time to {@link #recordLatency}. */
+    synchronized boolean beginComparison(long requestNanos) {
+        return latencies.beginComparison(requestNanos, nanoClock.getAsLong());
+    }
+
+    synchronized void recordLatency(int index, long probeNanos) {
+        latencies.recordProbe(index, probeNanos);
     }
 }

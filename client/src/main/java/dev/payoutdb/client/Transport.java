@@ -162,6 +162,7 @@ final class Transport implements AutoCloseable {
         boolean isRead = request.kind() == ApiRequest.Kind.READ;
         int index = selector.selectRouter(isRead);
         probeOtherRouters(index);
+        long startNanos = System.nanoTime();
         String baseUrl = baseUrls.get(index);
         Duration timeout =
                 request.kind() == ApiRequest.Kind.PROMOTION ? requestTimeout.plus(PROMOTION_WAIT) : requestTimeout;
@@ -200,6 +201,9 @@ final class Transport implements AutoCloseable {
         if (problem == null) {
             selector.recordAnswer(
                     index, isRead, reply.value() instanceof BatchResults batch && batch.isWhollyRefused());
+            if (selector.beginComparison(System.nanoTime() - startNanos)) {
+                compareRouters(index);
+            }
         } else if (problem.isUnanswered()) {
             selector.recordMissingAnswer(index);
         } else {
@@ -223,21 +227,33 @@ final class Transport implements AutoCloseable {
         return builder;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles every result.
     private void probeOtherRouters(int selectedIndex) {
         IntStream.range(0, baseUrls.size())
                 .filter(index -> index != selectedIndex && selector.beginProbe(index))
-                .forEach(index -> {
-                    String requestId = createRequestId();
-                    HttpRequest probe = createHttpRequest(index, LOCAL_READ, requestId, List.of())
-                            .timeout(requestTimeout)
-                            .build();
-                    httpClient
-                            .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
-                            .orTimeout(requestTimeout.toNanos(), TimeUnit.NANOSECONDS)
-                            .whenComplete((response, error) -> selector.finishProbe(
-                                    index, error == null && isAuthentic(response.headers(), requestId)));
-                });
+                .forEach(index -> sendProbe(index, isAnswered -> selector.finishProbe(index, isAnswered)));
+    }
+
+    /** Times the routers up to the one after {@code selectedIndex}. A probe without an answer counts as a whole timeout. */
+    private void compareRouters(int selectedIndex) {
+        long startNanos = System.nanoTime();
+        IntStream.range(0, Math.min(baseUrls.size(), selectedIndex + 2))
+                .forEach(index -> sendProbe(
+                        index,
+                        isAnswered -> selector.recordLatency(
+                                index, isAnswered ? System.nanoTime() - startNanos : requestTimeout.toNanos())));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles every result.
+    private void sendProbe(int index, Consumer<Boolean> onResult) {
+        String requestId = createRequestId();
+        HttpRequest probe = createHttpRequest(index, LOCAL_READ, requestId, List.of())
+                .timeout(requestTimeout)
+                .build();
+        httpClient
+                .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+                .orTimeout(requestTimeout.toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((response, error) ->
+                        onResult.accept(error == null && isAuthentic(response.headers(), requestId)));
     }
 
     private static String createRequestId() {

@@ -48,4 +48,36 @@ class RouterSelectorTest {
         selector.recordAnswer(0, WRITE, false);
         assertThat(selector.selectRouter(WRITE)).isZero();
     }
+
+    @Test
+    void avoidsSlowRouterUntilItsProbesAreFastAgain() {
+        assertThat(selector.beginComparison(Duration.ofMillis(300).toNanos()))
+                .as("too early")
+                .isFalse();
+        compareRouters(2, 300, 70);
+        assertThat(selector.selectRouter(READ)).isZero();
+        compareRouters(1, 300, 70);
+        assertThat(selector.selectRouter(READ)).isEqualTo(1);
+        compareRouters(3, 1, 70);
+        assertThat(selector.selectRouter(READ)).isZero();
+    }
+
+    @Test
+    void keepsSlowRouterWhenTheOtherIsNoBetter() {
+        compareRouters(5, 300, 200);
+        assertThat(selector.selectRouter(READ)).isZero();
+        compareRouters(5, 300, 70);
+        selector.recordMissingAnswer(1);
+        assertThat(selector.selectRouter(READ)).isZero();
+    }
+
+    private void compareRouters(int roundCount, long firstMs, long secondMs) {
+        for (int round = 0; round < roundCount; round++) {
+            nowNanos += Duration.ofSeconds(4).toNanos();
+            assertThat(selector.beginComparison(Duration.ofMillis(firstMs).toNanos()))
+                    .isTrue();
+            selector.recordLatency(0, Duration.ofMillis(firstMs).toNanos());
+            selector.recordLatency(1, Duration.ofMillis(secondMs).toNanos());
+        }
+    }
 }
