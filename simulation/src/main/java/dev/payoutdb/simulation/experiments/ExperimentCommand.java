@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
             ReplayExperiment.class,
             SendTimingExperiment.class,
             FailureTimeoutExperiment.class,
+            SlowPrimaryExperiment.class,
             ShardCountExperiment.class,
             ClaimRebuildExperiment.class
         },
