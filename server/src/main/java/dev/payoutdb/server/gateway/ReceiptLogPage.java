@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import com.google.protobuf.CodedOutputStream;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
@@ -7,14 +8,34 @@ import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.topology.ShardMap;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 
-/** One page of the provider's log. It serves every scan whose cursor lies in it, and gives them all the same next one. */
+/**
+ * One page of the provider's log. It serves every scan whose cursor lies in it, and gives them all the same next one. It
+ * outlives several young collections, so its receipts are serialized in one array.
+ */
 final class ReceiptLogPage {
-    /** {@code replacedClaimShard} has the claim of the key in {@code replaces}, and is {@code claimShard} without one. */
-    private record RoutedReceipt(Receipt receipt, int accountShard, int claimShard, int replacedClaimShard) {}
+    /**
+     * A receipt in {@link #encoded}, whose body is its last field.
+     *
+     * @param replacedClaimShard has the claim of the key in {@code replaces}, and is {@code claimShard} without one
+     */
+    private record RoutedReceipt(
+            int startOffset,
+            int bodyOffset,
+            int endOffset,
+            boolean isInvalid,
+            int accountShard,
+            int claimShard,
+            int replacedClaimShard) {}
 
+    private final byte[] encoded;
     private final ReceiptLogCursor start;
     private final List<RoutedReceipt> receipts;
     private final ReceiptLogCursor end;
@@ -28,9 +49,13 @@ final class ReceiptLogPage {
     ReceiptLogPage(
             ShardMap shardMap, ReceiptLogCursor start, List<Receipt> receipts, String resumeCursor, boolean isLast) {
         this.start = start;
-        this.receipts = receipts.stream()
-                .map(receipt -> routeReceipt(shardMap, receipt))
-                .toList();
+        encoded =
+                new byte[receipts.stream().mapToInt(Receipt::getSerializedSize).sum()];
+        CodedOutputStream output = CodedOutputStream.newInstance(encoded);
+        this.receipts = new ArrayList<>(receipts.size());
+        for (Receipt receipt : receipts) {
+            this.receipts.add(writeReceipt(shardMap, receipt, output));
+        }
         boolean repeatsCursor = resumeCursor.equals(start.getProviderCursor());
         long endOffset = start.getProviderOffset() + receipts.size();
         last = isLast || repeatsCursor;
@@ -74,31 +99,58 @@ final class ReceiptLogPage {
     private boolean isPrecededBy(long index, String receiptId) {
         return index > 0
                 && index <= receipts.size()
-                && receipts.get((int) index - 1).receipt().getReceiptId().equals(receiptId);
+                && readReceipt(receipts.get((int) index - 1)).getReceiptId().equals(receiptId);
     }
 
-    /** Adds the receipts from {@code startIndex} on that concern {@code shard}, and returns their size in bytes. */
-    long appendReceipts(int startIndex, int shard, ReceiptRead read, ReceiptPage.Builder reply) {
+    private Receipt readReceipt(RoutedReceipt routed) {
+        return Protos.parse(Receipt.parser(), Arrays.copyOfRange(encoded, routed.startOffset(), routed.endOffset()));
+    }
+
+    /** Returns a serialized {@code ReceiptPage} with the receipts from {@code startIndex} on that concern {@code shard}. */
+    byte[] encodeReceipts(int startIndex, int shard, ReceiptRead read) {
         boolean includeClaimedKeys = read.getScan().getIncludeClaimedKeys();
-        long byteCount = 0;
-        for (RoutedReceipt routed : receipts.subList(startIndex, receipts.size())) {
-            // The account of an invalid receipt is unknown, so it concerns every shard.
-            if (routed.accountShard() == shard
-                    || !routed.receipt().getInvalidReason().isEmpty()
-                    || (includeClaimedKeys && (routed.claimShard() == shard || routed.replacedClaimShard() == shard))) {
-                Receipt receipt = read.getIncludeBodies() ? routed.receipt() : ReceiptStore.stripBody(routed.receipt());
-                reply.addReceipts(receipt);
-                byteCount += receipt.getSerializedSize();
+        ByteArrayOutputStream page = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(page);
+        try {
+            for (RoutedReceipt routed : receipts.subList(startIndex, receipts.size())) {
+                // The account of an invalid receipt is unknown, so it concerns every shard.
+                if (routed.accountShard() == shard
+                        || routed.isInvalid()
+                        || (includeClaimedKeys
+                                && (routed.claimShard() == shard || routed.replacedClaimShard() == shard))) {
+                    int endOffset = read.getIncludeBodies() ? routed.endOffset() : routed.bodyOffset();
+                    output.writeByteArray(
+                            ReceiptPage.RECEIPTS_FIELD_NUMBER,
+                            encoded,
+                            routed.startOffset(),
+                            endOffset - routed.startOffset());
+                }
             }
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode the receipts of shard=" + shard, e);
         }
-        return byteCount;
+        return page.toByteArray();
     }
 
-    private static RoutedReceipt routeReceipt(ShardMap shardMap, Receipt receipt) {
+    private static RoutedReceipt writeReceipt(ShardMap shardMap, Receipt receipt, CodedOutputStream output) {
+        int startOffset = output.getTotalBytesWritten();
+        Receipt summary = ReceiptStore.stripBody(receipt);
+        try {
+            summary.writeTo(output);
+            if (!receipt.getBody().isEmpty()) {
+                output.writeBytes(Receipt.BODY_FIELD_NUMBER, receipt.getBody());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode receipt_id=" + receipt.getReceiptId(), e);
+        }
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
         int claimShard = shardMap.getClaimShard(receipt.getIdempotencyKey());
         return new RoutedReceipt(
-                receipt,
+                startOffset,
+                startOffset + summary.getSerializedSize(),
+                output.getTotalBytesWritten(),
+                !receipt.getInvalidReason().isEmpty(),
                 shardMap.getAccountShard(request.getAccountId()),
                 claimShard,
                 request.getReplaces().isEmpty() ? claimShard : shardMap.getClaimShard(request.getReplaces()));

@@ -9,6 +9,8 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import dev.payoutdb.server.protocol.ReceiptPages;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -212,15 +214,16 @@ final class ReceiptLogScanner {
     private void servePages(WaitingRead waiting) {
         lastServedAtMs = environment.loop().monotonicMillis();
         ReceiptPage.Builder reply = ReceiptPage.newBuilder();
-        long remainingBytes = environment.getSetting(Setting.PAGE_BYTES);
+        ByteArrayOutputStream receipts = new ByteArrayOutputStream();
+        long maxBytes = environment.getSetting(Setting.PAGE_BYTES);
         ReceiptLogCursor cursor = waiting.cursor();
         Optional<ReceiptLogPage> nextPage = findPage(waiting, cursor);
         boolean isEnd = false;
         // The count ends the loop if a provider's cursors form a cycle.
-        for (int count = 0; count < CACHED_PAGE_COUNT && nextPage.isPresent() && remainingBytes > 0; count++) {
+        for (int count = 0; count < CACHED_PAGE_COUNT && nextPage.isPresent() && receipts.size() < maxBytes; count++) {
             ReceiptLogPage page = nextPage.orElseThrow();
-            remainingBytes -= page.appendReceipts(
-                    page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read(), reply);
+            receipts.writeBytes(
+                    page.encodeReceipts(page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read()));
             cursor = page.getEnd();
             isEnd = page.isLast();
             nextPage = isEnd ? Optional.empty() : findPage(waiting, cursor);
@@ -234,7 +237,10 @@ final class ReceiptLogScanner {
             progressByShard.put(waiting.shard(), new Progress(cursor.getOffset(), lastServedAtMs));
             prefetchCursor = nextPage.isEmpty() ? cursor : prefetchCursor;
         }
-        waiting.onPage().accept(reply.setLogCursor(cursor).build());
+        waiting.onPage()
+                .accept(reply.setCompressedPages(ReceiptPages.compress(receipts.toByteArray()))
+                        .setLogCursor(cursor)
+                        .build());
     }
 
     private void failReads(Predicate<WaitingRead> condition) {
