@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.server.witness.WitnessStorage;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
@@ -124,6 +126,9 @@ final class ObservedLogStore implements LogStore {
         public void append(LogChunk chunk) {
             if (!monitor.getHistory(shard).isKnown(chunk)) {
                 createdEnd = Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
+                checkReplayPosition(chunk);
+            } else if (isNode) {
+                monitor.getCopiedChunks(disk.processName()).recordAppend(chunk);
             }
             trackBodies(chunk, monitor.getHistory(shard).recordAppend(disk.processName(), log.getEnd(), chunk));
             log.append(chunk);
@@ -164,6 +169,9 @@ final class ObservedLogStore implements LogStore {
         public void markCommitted(long position) {
             if (isNode && position > log.getBase().getPosition()) {
                 monitor.recordCommit(disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));
+                if (log.getEpochAt(position) == createdEnd.getEpoch()) {
+                    monitor.getCopiedChunks(disk.processName()).coverThrough(position);
+                }
                 // A sealed primary may get its last acknowledgements after its successor has committed those records.
                 if (log.getEpochAt(position) == syncedCreatedEnd.getEpoch()
                         && position <= syncedCreatedEnd.getPosition()) {
@@ -202,6 +210,19 @@ final class ObservedLogStore implements LogStore {
             monitor.countPath(isNode ? "node.log-reset" : "witness.log-reset");
             log.reset(base);
             checkBase();
+        }
+
+        private void checkReplayPosition(LogChunk created) {
+            if (created.getEpoch() > log.getEnd().getEpoch()) {
+                LogRecord start =
+                        Protos.parse(RecordList.parser(), created.getEvidence()).getRecords(0);
+                monitor.getCopiedChunks(disk.processName())
+                        .checkEpochStart(
+                                disk.processName(),
+                                created.getEpoch(),
+                                log.getSummary(),
+                                start.getEpochStart().getReplayPosition());
+            }
         }
 
         private void checkBase() {

@@ -49,6 +49,7 @@ public final class ProtocolMonitor {
     private final Map<Long, Long> firstPullNanosByIncarnation = new HashMap<>();
 
     private final Set<String> foreignProcesses = new HashSet<>();
+    private final Map<String, CopiedChunks> copiedChunksByNode = new HashMap<>();
 
     public ProtocolMonitor(World world, Topology topology) {
         this.world = world;
@@ -168,6 +169,7 @@ public final class ProtocolMonitor {
                 checkReport(source, shard, envelope.getFollowerReport().getDurable());
             case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {
+                getCopiedChunks(packet.destination()).recordFetchReply(envelope.getFetchReply());
                 // That node must archive all its data, and the primary has not counted its reports.
                 if (envelope.getFetchReply().getResult() == FetchReply.Result.DIVERGED
                         && getHistory(shard)
@@ -178,6 +180,9 @@ public final class ProtocolMonitor {
                     verifyCommitted(packet, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
                 }
             }
+            case SWITCHOVER_OFFER ->
+                getCopiedChunks(packet.destination())
+                        .coverThrough(envelope.getSwitchoverOffer().getEndPosition());
             case NODE_STATUS -> verifyCommitted(packet, envelope.getNodeStatus().getApplied());
             case WRITE_REPLY -> {
                 for (WriteResult result : envelope.getWriteReply().getResultsList()) {
@@ -316,6 +321,10 @@ public final class ProtocolMonitor {
         } else if (request.getTakeEpoch().getRecord().getForcedEpoch() > 0) {
             regions.get(shard).exemptAllSites();
         }
+    }
+
+    CopiedChunks getCopiedChunks(String nodeName) {
+        return copiedChunksByNode.computeIfAbsent(nodeName, _ -> new CopiedChunks());
     }
 
     void countPath(String pathName) {
