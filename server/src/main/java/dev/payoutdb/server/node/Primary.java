@@ -149,10 +149,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private void becomeActive(Runnable onActive) {
         recovery.transitionTo(Phase.FENCING);
         context.listen(scope, appender);
-        heldReports.forEach(this::receiveFollowerReport);
-        followers.start();
         outbox.start();
-        automaticSwitchovers.startReturnChecks();
         reconciler.start(
                 Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
                         .toList(),
@@ -160,6 +157,10 @@ final class Primary implements NodeRole, WitnessRetention {
         // The held writes are appended here, and so share the commit of the result.
         onActive.run();
         batches.start(recovery.getSealedAtMs(), reconciler::reconcileLedgers);
+        // The first commit needs none of the rest.
+        heldReports.forEach(this::receiveFollowerReport);
+        followers.start();
+        automaticSwitchovers.startReturnChecks();
     }
 
     private void onResultAppended() {

@@ -2,6 +2,10 @@ package dev.payoutdb.server.process;
 
 import com.google.common.reflect.ClassPath;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PaymentHash;
+import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.Node;
 import dev.payoutdb.server.protocol.Scope;
 import java.io.IOException;
@@ -14,8 +18,10 @@ import org.slf4j.LoggerFactory;
  * journal/failover-speed.md.
  */
 final class ClassPreloader {
-    /** Leaves the CPU to a starting node's own work, and to that of other processes on its machine. */
-    static final long DELAY_MS = 20_000;
+    /** These leave the CPU to a starting node's own work, and to that of other processes on its machine. */
+    private static final long STANDBY_DELAY_MS = 8_000;
+
+    private static final long REPLICA_DELAY_MS = 45_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(ClassPreloader.class);
     private static final List<String> PACKAGE_NAMES =
@@ -23,7 +29,16 @@ final class ClassPreloader {
 
     private ClassPreloader() {}
 
-    static void startLoading() {
+    static void scheduleLoading(EventLoop loop, Node node) {
+        loop.schedule(STANDBY_DELAY_MS, () -> {
+            boolean isStandby = node.getStatus().getRole() == NodeStatus.Role.STANDBY;
+            loop.schedule(isStandby ? 0 : REPLICA_DELAY_MS - STANDBY_DELAY_MS, ClassPreloader::startLoading);
+        });
+    }
+
+    private static void startLoading() {
+        // Initializes the hashing classes, which only a primary uses.
+        var _ = PaymentHash.compute(PayoutRequest.getDefaultInstance());
         Thread.ofPlatform().daemon().name("class-preloader").start(ClassPreloader::loadClasses);
     }
 

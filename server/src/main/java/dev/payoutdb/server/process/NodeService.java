@@ -21,7 +21,7 @@ final class NodeService implements Service {
         opened = directory.openStore(() -> runtime.call(() -> openNode(directory, runtime.getEnvironment())));
         runtime.start(opened.node()::start);
         runtime.run(
-                () -> runtime.getEnvironment().loop().schedule(ClassPreloader.DELAY_MS, ClassPreloader::startLoading));
+                () -> ClassPreloader.scheduleLoading(runtime.getEnvironment().loop(), opened.node()));
     }
 
     private static OpenNode openNode(DataDirectory directory, Environment environment) {

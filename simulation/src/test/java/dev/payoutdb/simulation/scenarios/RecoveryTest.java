@@ -82,6 +82,26 @@ class RecoveryTest extends Scenario {
     @SeededTest
     void commitsTheFenceTheResultTheSignOffAndABatchTogether(long seed) {
         start(seed);
+
+        assertCommitsResultTogether(() -> {});
+    }
+
+    @SeededTest
+    void needsNoSecondQueryIfTheFenceReportFollowsTheEpochStart(long seed) {
+        start(seed);
+        network.dropPackets(matchFrom(standby, MessageCase.BATCH_QUERY)
+                .and(packet -> !packet.envelope().getBatchQuery().getAllPulls()));
+        PacketFilter reports = network.holdPackets(matchTo(standby, MessageCase.BATCH_REPORT));
+
+        assertCommitsResultTogether(() -> {
+            cluster.runFor(100);
+            reports.remove();
+        });
+    }
+
+    /** Fails over with one batch that the bank has answered, one that its gateway never got, and an unbatched payout. */
+    private void assertCommitsResultTogether(Runnable afterEpochStart) {
+        network.dropPackets(packet -> packet.hasKind(MessageCase.GRANT_QUERY));
         stallReplication();
         awaitReceipts(writePayouts(3));
         cluster.runFor(500);
@@ -97,6 +117,7 @@ class RecoveryTest extends Scenario {
                 .and(packet -> packet.envelope().getReceiptRead().hasStoredAfterPosition()));
 
         awaitPromotionAfter(firstPrimary::destroy);
+        afterEpochStart.run();
         awaitReceipts(List.of(undeliveredKey, unbatchedKey));
 
         KnownChunk firstChunk = listNewRecords().get(1).chunk();

@@ -66,8 +66,8 @@ public final class BatchMonitor {
     private final Set<String> mismatchedGateways = new HashSet<>();
     private boolean mayLeaveUncertain;
 
-    /** Keeps the reports that arrive before {@link #start}. */
-    private @Nullable GatewayFence earlyReports = new GatewayFence();
+    /** The reports so far, until the fence is complete. */
+    private @Nullable GatewayFence fence = new GatewayFence();
 
     /** Set from {@link #start} until the fence is complete. */
     private @Nullable Consumer<GatewayFence.Result> onFenced;
@@ -102,11 +102,7 @@ public final class BatchMonitor {
                 }
             });
         });
-        GatewayFence fence = requireNonNull(earlyReports);
-        earlyReports = null;
-        state.getOpenBatches()
-                .forEach((position, stored) -> fence.findFinalStatus(stored.getBatch())
-                        .ifPresent(status -> receiveStatus(position, stored.getBatch(), status)));
+        settleReportedBatches();
         scope.repeat(QUERY_INTERVAL_MS, this::queryLateBatches);
         reportIfFenced();
     }
@@ -121,10 +117,18 @@ public final class BatchMonitor {
                 : batch.getBatch().getSendDeadlineMs();
     }
 
+    private void settleReportedBatches() {
+        state.getOpenBatches()
+                .forEach((position, stored) -> requireNonNull(fence)
+                        .findFinalStatus(stored.getBatch())
+                        .ifPresent(status -> receiveStatus(position, stored.getBatch(), status)));
+    }
+
     private void reportIfFenced() {
         Consumer<GatewayFence.Result> callback = onFenced;
         if (callback != null && unfencedPositions.isEmpty()) {
             onFenced = null;
+            fence = null;
             callback.accept(new GatewayFence.Result(matchedPositions, mismatchedGateways, mayLeaveUncertain));
         }
     }
@@ -175,9 +179,12 @@ public final class BatchMonitor {
     }
 
     public void receiveReport(String gateway, BatchReport report) {
-        if (earlyReports != null) {
-            earlyReports.addReport(gateway, report);
-            return;
+        if (fence != null) {
+            fence.addReport(gateway, report);
+            if (onFenced == null) {
+                return;
+            }
+            settleReportedBatches();
         }
         for (PullStatus status : report.getStatusesList()) {
             state.getOpenBatches().forEach((position, stored) -> {
