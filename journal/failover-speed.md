@@ -1,7 +1,8 @@
 # From death to paying again
 
 The command is `bin/payoutdb bench failover --shards 1 --gap 50000` unless stated. Current figures are in
-`docs/performance.md`.
+`docs/performance.md`. The sections up to [Release 0.4.0 against 0.3.0](#release-040-against-030) describe the speculative design, which
+[a catch-up](#the-roofline-of-a-catch-up) has replaced.
 
 ## Roofline
 
@@ -268,3 +269,68 @@ waiting for the host. The first three runs of 0.4.0 are at 50d252d. The fourth i
 fence replies share that loop. Its profile showed no new dominant function, and the change that causes the difference was not found. Bulk loads are slower too, by 15 and 21% in the quiet pairs.
 
 **Wrong guess: a full collection.** A run with a collector log took 721 ms for that phase, and had none.
+
+## The roofline of a catch-up
+
+The new primary is in west: 60 ms from central and 70 ms from east, which are 12 ms apart. Clients are in east, and the sending gateway and the
+coordinators' leader are in central. The bank takes 20 ms each way. These are computed, not measured.
+
+| Step | Before, ms | Now, ms | What changed |
+|---|---|---|---|
+| Two witnesses' reports reach the standby | 1,400 + 30 | The same, or about 50 after a crash | The [exit verdict](failure-timeout.md) |
+| Take the epoch, and seal | 75 + 60 | about 100 | The coordinator forwards the seal |
+| Commit the epoch start | 60 | 60 | |
+| Fence, read receipts, and get a first pull | 60 | 0 | All are requested before the epoch start is committed |
+| Commit the recovered bodies | beside the fence | 0 | The witnesses have whole records |
+| The router learns of the primary, commits a claim, and then a payout | 260, of which 60 beside the fence | 0 | The candidate holds the write, and makes the claim itself |
+| Commit a batch | 60 | 60 | It names the held payouts, and shares their commit, the result's and the sign-off's |
+| Hand it over, get two grants, reach the bank | 30 + 12 + 20 | 62 | |
+| **Silent death** | **about 2,000** | **1,712** | |
+| **Crash** | **about 2,000** | **332** | |
+
+So four round trips remain in series after the decision: the epoch and seal (one and a half), the epoch start, the first batch, and half a one to the gateway. After a crash
+the gap's application replaces the first two, because nothing hides it: 50 + the application + 122 ms. For 750 ms it may take 580, less whatever cold code costs.
+
+## One commit after the tail
+
+**The problem.** After the gap was applied, a new payout needed five more round trips, and none of the questions in them depended on the applied state.
+
+**The fence.** A query used to name the open batches, which the candidate knows only after the tail.
+
+| Option | Verdict |
+|---|---|
+| Ask about the batches that the catch-up has applied | Rejected. The batch that is most likely to be open is in the tail. |
+| Parse the unapplied log for batches | Rejected. It parses the gap twice, on a crash's critical path. |
+| The gateway lists its written pulls, and a range of sequences in which all others are abandoned | Chosen. It is what a query by name would answer for each. The range ends at the first pull that can still be written, because the query may be a late duplicate. |
+
+The fence still follows the seal. Before it, a candidate that dies would leave the gateways ignoring a living primary. A forced candidate has no seal quorum, so it
+fences only after its epoch start is committed.
+
+**Held pulls.** A fenced gateway pulls at once, so the primary holds pulls before it is active.
+
+- **Trap: the floor.** An expired pull is answered with the lowest sequence that an open batch names. Computed before the tail, that would let the
+  gateway forget the tail's pulls, and turn an unsent batch into an uncertain one. The floor is 0 until the tail is applied.
+- **Failure: a pull that appends.** A later change let a pull append a record. `Recovery`'s invariant caught that in the random simulation, before any promise failed.
+- **Failure: a report 1 ms late.** The fence and the epoch start both take one round trip to central. If the report lost that race, its range was ignored, and an
+  abandoned batch cost another 60 ms. One seed of the scripted test showed it.
+
+**Held payouts in the first batch.** A batch used to take only applied payouts. Applying a batch checks each member anyway, so the first one may name payouts that precede it in the same commit.
+Otherwise they would miss the one held pull, and wait 120 ms for the next. That figure is computed; these changes were timed only together.
+
+## The digest cross-check
+
+Reading and verifying 50,000 receipts took several serial pages and a seventh of a promoted standby's samples in an earlier profile. A digest needs two sides that can really differ. The gateway's is computed from
+the bank's receipts, with the hash of what the bank says it received. The shard's is computed from its payouts, with the hash of what the client asked for.
+
+| Where the shard's side comes from | Verdict |
+|---|---|
+| A running digest in the state | Rejected. Every node would pay for every payout, and the value at an arbitrary replay point needs a history. |
+| A second parse of the gap's log | Rejected. It repeats the parse, and needs a map of all unsettled payouts. |
+| A listener, in memory, for batches after the replay point | Chosen. A follower that replicates computes nothing. After a restart the digests are missing, and the full comparison runs. |
+
+One digest for each batch, instead of one for the range, lets the two sides leave out the open batches, whose requests may end between the read and the fence.
+The gateway computes its side from the stored receipts on each read. A digest stored at arrival would be faster to read, but would slow every delivery and check less.
+
+- **Wrong guess: hashing is free.** On the loop, the digests took 21 of 150 and 17 of 119 samples of the gap's application in two profiles. The loop now only collects references, and another thread hashes.
+- **Requested at the seal, the digests were 10 ms late,** because east's gateway is further away than central's witness. They are now requested when the candidacy starts.
+- **A lost region's gateway** used to cost its timeout of 700 ms. The listener knows which gateways got a batch, and the others get 150 ms from the request.
