@@ -31,6 +31,8 @@ final class BatchWrite {
      */
     private static final long CLAIM_GATHERING_MS = 500;
 
+    private static final int MAX_SMALL_REQUEST_PAYOUTS = 100;
+
     private final Environment environment;
     private final WriteDispatcher dispatcher;
     private final SessionToken requestToken;
@@ -117,6 +119,11 @@ final class BatchWrite {
                 resumeAccount(write);
             }
         }
+    }
+
+    /** Returns whether the request is so large that smaller ones should overtake it. */
+    boolean isLarge() {
+        return results.size() > MAX_SMALL_REQUEST_PAYOUTS;
     }
 
     boolean isGatheringClaims() {

@@ -35,11 +35,17 @@ final class WriteChannel {
     private static final int MAX_REMOTE_IN_FLIGHT_BATCHES = 1_024;
 
     private static final int MAX_IN_FLIGHT_WRITES = 8_000;
+
+    /** Leaves room for small requests. */
+    private static final int MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS = 7_000;
+
     private static final long TICK_MS = 50;
     private static final long FIRST_RESEND_MS = 1_000;
     private static final long MAX_RESEND_MS = 2_000;
     /** The shard is polled when a reply is this late, in case its primary was replaced. */
     private static final long REFRESH_AFTER_MS = 500;
+
+    private record QueueKey(Set<Integer> delegatedShards, boolean hasLargeRequests) {}
 
     private static final class Batch {
         final List<WriteSequence.Run> runs;
@@ -70,8 +76,8 @@ final class WriteChannel {
 
     private final ShardOutages outages;
 
-    /** Runs by the shards of their delegated claims. A batch is from one queue, so that it waits for no other shard. */
-    private final SequencedMap<Set<Integer>, ArrayDeque<WriteSequence.Run>> queues = new LinkedHashMap<>();
+    /** A batch is from one queue, so that it waits for no other shard's claims, and a small request for no large one. */
+    private final SequencedMap<QueueKey, ArrayDeque<WriteSequence.Run>> queues = new LinkedHashMap<>();
 
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
@@ -97,7 +103,11 @@ final class WriteChannel {
     }
 
     void submit(WriteSequence.Run run) {
-        queues.computeIfAbsent(run.getDelegatedShards(), _ -> new ArrayDeque<>())
+        queues.computeIfAbsent(
+                        new QueueKey(
+                                run.getDelegatedShards(),
+                                run.writes().getFirst().owner.isLarge()),
+                        _ -> new ArrayDeque<>())
                 .addLast(run);
         scheduleFlush();
         scheduleTick();
@@ -111,11 +121,17 @@ final class WriteChannel {
 
     private void sendQueuedRuns() {
         WriteTarget target = directory.findWriteTarget(shard);
+        int skippedCount = 0;
         while (target != null
-                && !queues.isEmpty()
+                && skippedCount < queues.size()
                 && inFlight.size() < (target.remote() ? MAX_REMOTE_IN_FLIGHT_BATCHES : MAX_IN_FLIGHT_BATCHES)
                 && inFlightWriteCount < MAX_IN_FLIGHT_WRITES) {
-            Map.Entry<Set<Integer>, ArrayDeque<WriteSequence.Run>> queue = queues.pollFirstEntry();
+            Map.Entry<QueueKey, ArrayDeque<WriteSequence.Run>> queue = queues.pollFirstEntry();
+            if (queue.getKey().hasLargeRequests() && inFlightWriteCount >= MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS) {
+                queues.put(queue.getKey(), queue.getValue());
+                skippedCount++;
+                continue;
+            }
             List<WriteSequence.Run> runs = takeRuns(queue.getValue());
             if (!queue.getValue().isEmpty()) {
                 queues.put(queue.getKey(), queue.getValue());
