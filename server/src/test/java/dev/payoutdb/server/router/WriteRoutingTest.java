@@ -82,6 +82,29 @@ class WriteRoutingTest {
     }
 
     @Test
+    void smallRequestOvertakesLargeOnesThatFillTheWindow() {
+        runtime.pausedProcesses.add("node-1-0");
+        for (int request = 0; request < 10; request++) {
+            String prefix = "large-" + request + "-";
+            cluster.router.writePayouts(
+                    IntStream.range(0, 1_000)
+                            .mapToObj(index -> createPayout(createId(prefix + index, 1), ACCOUNT, 1))
+                            .toList(),
+                    NO_TOKEN,
+                    _ -> {});
+        }
+        cluster.router.writePayouts(List.of(PAYOUT), NO_TOKEN, _ -> {});
+        runtime.runFor(10);
+
+        assertThat(runtime.countMessages(
+                        message -> message.envelope().getClaimRequest().getClaimsCount() == 1))
+                .isEqualTo(1);
+        assertThat(runtime.countMessages(
+                        message -> message.envelope().getClaimRequest().getClaimsCount() > 1))
+                .isBetween(1L, 9L);
+    }
+
+    @Test
     void heldWriteMovesToTheNewPrimaryAtOnce() {
         runtime.pausedProcesses.add("node-0-0");
         List<BatchResponse<WrittenPayout>> responses = new ArrayList<>();
