@@ -101,7 +101,7 @@ final class ConnectionPool {
         Future<Channel> acquired = pool.acquire();
         acquired.addListener(_ -> {
             if (!acquired.isSuccess()) {
-                worker.execute(() -> callback.accept(Reply.NONE));
+                worker.execute(() -> callback.accept(Reply.UNSENT));
                 return;
             }
             Channel channel = acquired.getNow();
@@ -109,7 +109,7 @@ final class ConnectionPool {
             // A channel can close between its acquisition and this listener, and then gets no further event.
             if (handler == null || !channel.isActive()) {
                 pool.release(channel);
-                worker.execute(() -> callback.accept(Reply.NONE));
+                worker.execute(() -> callback.accept(Reply.UNSENT));
                 return;
             }
             handler.callback = callback;

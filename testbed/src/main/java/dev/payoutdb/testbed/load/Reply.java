@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class Reply {
     static final Reply NONE = new Reply(0, null, "", new byte[0]);
 
+    /** The failure of a request of which no byte was written. */
+    static final Reply UNSENT = new Reply(0, null, "", new byte[0]);
+
     private final int status;
     private final @Nullable String token;
     private final String servedBy;
