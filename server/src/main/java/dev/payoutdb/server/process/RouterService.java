@@ -82,6 +82,12 @@ final class RouterService implements Service {
             for (int index = 0; index < loopCount; index++) {
                 startRouter(runtimes.get(index), connections.getNetwork(index));
             }
+            new RouterWarmUp(
+                            context.topologySource().getTopology(),
+                            context.config().name(),
+                            tls,
+                            api::getRequestCount)
+                    .startAndWait(() -> createVertx(1, () -> 0));
             awaitReadiness();
             for (int index = 0; index < loopCount; index++) {
                 listen(loopContexts.get(index), runtimes.get(index), routers.get(index));
