@@ -27,8 +27,8 @@ public enum Setting {
     ROUTER_BATCH_INTERVAL_MS(1, 0, 100),
     /** The least time between two fetches of a follower that has caught up. */
     FETCH_INTERVAL_MS(25, 0, 1_000),
-    /** What a lagging follower gets beyond twice the log's growth while payouts arrive. 0 removes the limit. */
-    CATCH_UP_RECORDS_PER_SECOND(30_000, 0, 100_000_000),
+    /** The least that a lagging follower gets beyond twice the log's growth while payouts arrive. 0 removes the limit. */
+    CATCH_UP_RECORDS_PER_SECOND(3_000, 0, 100_000_000),
     /** The size at which a message of log chunks, snapshot rows or receipts is closed. A reply has several. */
     PAGE_BYTES(1 << 20, 1, 2 << 20),
     /** Uncommitted records at which a primary refuses writes. */
@@ -68,9 +68,9 @@ public enum Setting {
     /** Whether a primary in another site than the router claims the keys of its payouts. See journal/write-relays.md. */
     DELEGATED_CLAIMS_ENABLED(1, 0, 1),
     /** The requests with which a starting router gets its code compiled. 0 saves that CPU time. See journal/warm-up.md. */
-    ROUTER_WARM_UP_REQUESTS(100_000, 0, 1_000_000),
+    ROUTER_WARM_UP_REQUESTS(50_000, 0, 1_000_000),
     /** How long a starting router waits for its warm-up before it listens. */
-    ROUTER_WARM_UP_WAIT_MS(5_000, 0, 60_000),
+    ROUTER_WARM_UP_WAIT_MS(4_000, 0, 60_000),
     /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
     MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
     /** How long a router tries to answer a read before it refuses. */

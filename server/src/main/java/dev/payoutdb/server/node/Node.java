@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.admin.AdminResults;
+import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.failover.Candidacy;
 import dev.payoutdb.server.node.failover.FailureDetector;
@@ -102,7 +103,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 (peer, fetch) -> role instanceof Primary primary && primary.isSearched(peer, fetch),
                 this::getTrimPosition,
                 () -> role instanceof Primary primary && primary.holdsFetches(),
-                snapshotLoader::awaitsBodySearch);
+                snapshotLoader::awaitsBodySearch,
+                () -> role instanceof Primary primary ? primary.getCommitTimes() : CommitTimes.NONE);
         snapshotServer = new SnapshotServer(context, nodeScope, store);
         stateRepair = new StateRepair(context, snapshotLoader);
         reads = new ReadService(environment, shard, context.getState(), this);

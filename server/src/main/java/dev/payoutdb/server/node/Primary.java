@@ -21,6 +21,7 @@ import dev.payoutdb.server.node.admin.ListingQueue;
 import dev.payoutdb.server.node.admin.OperatorActions;
 import dev.payoutdb.server.node.admin.PayRunHandler;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
@@ -177,6 +178,10 @@ final class Primary implements NodeRole, WitnessRetention {
     boolean holdsFetches() {
         return !recovery.hasReached(Phase.FINISHED)
                 && context.getMonotonicMs() - recovery.getSealedAtMs() < Recovery.FETCH_HOLD_MS;
+    }
+
+    CommitTimes getCommitTimes() {
+        return commitLog.getCommitTimes();
     }
 
     long getEpoch() {

@@ -51,6 +51,12 @@ public final class CommitLog implements StateListener {
     private long nextRecordFlushAtMs = ShardContext.NEVER_MS;
     private long flushedPosition;
     private long awaitedRound;
+    private CommitTimes commitTimes = CommitTimes.NONE;
+
+    /** The end of the one commit that is being timed, or 0. */
+    private long timedPosition;
+
+    private long timedFlushNanos;
     private final CoalescingTimer recordFlushTimer;
     private final CoalescingTimer confirmationTimer;
 
@@ -72,6 +78,10 @@ public final class CommitLog implements StateListener {
 
     public long getEpoch() {
         return epoch;
+    }
+
+    public CommitTimes getCommitTimes() {
+        return commitTimes;
     }
 
     /** Returns the position of the last appended record. */
@@ -160,6 +170,11 @@ public final class CommitLog implements StateListener {
 
     @Override
     public void onApplied() {
+        if (timedPosition != 0
+                && timedPosition <= context.getState().getApplied().getPosition()) {
+            commitTimes = commitTimes.addSample(context.environment().loop().nanoTime() - timedFlushNanos);
+            timedPosition = 0;
+        }
         runWaiters(positionWaiters, context.getState().getApplied().getPosition());
     }
 
@@ -202,6 +217,10 @@ public final class CommitLog implements StateListener {
         lastFlushAtMs = context.getMonotonicMs();
         if (endPosition > flushedPosition) {
             flushedPosition = endPosition;
+            if (timedPosition == 0) {
+                timedPosition = endPosition;
+                timedFlushNanos = context.environment().loop().nanoTime();
+            }
             nextRecordFlushAtMs = getIntervalMs()
                     + Math.clamp(
                             nextRecordFlushAtMs, lastFlushAtMs - MAX_SAVED_INTERVALS * getIntervalMs(), lastFlushAtMs);

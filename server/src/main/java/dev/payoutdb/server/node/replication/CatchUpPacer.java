@@ -1,37 +1,61 @@
 package dev.payoutdb.server.node.replication;
 
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
- * Limits how fast lagging followers get the log while the shard takes payouts. At full speed, they take the primary's loop,
+ * Limits how fast lagging followers get the log from a primary that takes payouts. At full speed, they take the primary's loop,
  * its network and the machines that they share from the commits. A follower always gets records faster than the log grows,
  * and one that is current is not limited. See journal/catch-up-pacing.md.
  */
 final class CatchUpPacer {
     private static final long SAMPLE_INTERVAL_MS = 1_000;
     private static final long MIN_REPLY_INTERVAL_MS = 10;
+    private static final long WINDOW_MS = 200;
 
     private record Sample(long atMs, long position, long payoutCount) {}
 
     private final ShardContext context;
+    private final Supplier<CommitTimes> commitTimes;
+    private final CatchUpRate rate = new CatchUpRate();
     private final Map<String, Long> repliedAtMs = new HashMap<>();
     private Sample olderSample = new Sample(ShardContext.NEVER_MS, 0, 0);
     private Sample newerSample = olderSample;
+    private CommitTimes windowStartTimes = CommitTimes.NONE;
+    private long windowStartMs = ShardContext.NEVER_MS;
+    private long limitedAtMs = ShardContext.NEVER_MS;
 
-    CatchUpPacer(ShardContext context) {
+    CatchUpPacer(ShardContext context, Supplier<CommitTimes> commitTimes) {
+        this.commitTimes = commitTimes;
         this.context = context;
     }
 
     /** Call it several times a second. */
     void sampleLog() {
+        if (context.getMonotonicMs() - windowStartMs >= WINDOW_MS) {
+            closeWindow();
+        }
         if (context.getMonotonicMs() - newerSample.atMs() >= SAMPLE_INTERVAL_MS) {
             olderSample = newerSample;
             newerSample =
                     new Sample(context.getMonotonicMs(), context.getLog().getCommittedPosition(), getPayoutCount());
         }
+    }
+
+    private void closeWindow() {
+        CommitTimes times = commitTimes.get();
+        long sampleCount = times.sampleCount() - windowStartTimes.sampleCount();
+        windowStartMs = context.getMonotonicMs();
+        if (sampleCount > 0) {
+            rate.recordWindow(
+                    (times.totalNanos() - windowStartTimes.totalNanos()) / 1e6 / sampleCount,
+                    windowStartMs - limitedAtMs < SAMPLE_INTERVAL_MS);
+        }
+        windowStartTimes = times;
     }
 
     private long getPayoutCount() {
@@ -44,6 +68,7 @@ final class CatchUpPacer {
         long extraRecordsPerSecond = context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND);
         if (afterPosition >= olderSample.position()
                 || getPayoutCount() == olderSample.payoutCount()
+                || windowStartTimes.sampleCount() == 0
                 || extraRecordsPerSecond == 0) {
             return committedPosition;
         }
@@ -53,10 +78,12 @@ final class CatchUpPacer {
             return afterPosition;
         }
         repliedAtMs.put(follower, nowMs);
+        limitedAtMs = nowMs;
         double growthPerMs =
                 (double) Math.max(0, committedPosition - olderSample.position()) / (nowMs - olderSample.atMs());
         long creditedMs = elapsedMs > SAMPLE_INTERVAL_MS ? MIN_REPLY_INTERVAL_MS : elapsedMs;
-        long recordCount = (long) Math.ceil(creditedMs * (2 * growthPerMs + extraRecordsPerSecond / 1e3));
+        long recordCount =
+                (long) Math.ceil(creditedMs * (2 * growthPerMs + rate.getFactor() * extraRecordsPerSecond / 1e3));
         return Math.min(committedPosition, afterPosition + recordCount);
     }
 }

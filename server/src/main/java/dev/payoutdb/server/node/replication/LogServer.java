@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.StateListener;
@@ -56,11 +57,12 @@ public final class LogServer implements StateListener {
             BiPredicate<String, Fetch> isSearched,
             LongSupplier trimPosition,
             BooleanSupplier holdsFetches,
-            BooleanSupplier awaitsBodySearch) {
+            BooleanSupplier awaitsBodySearch,
+            Supplier<CommitTimes> commitTimes) {
         this.awaitsBodySearch = awaitsBodySearch;
         this.holdsFetches = holdsFetches;
         this.context = context;
-        pacer = new CatchUpPacer(context);
+        pacer = new CatchUpPacer(context, commitTimes);
         chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
         this.isSearched = isSearched;
         this.trimPosition = trimPosition;
