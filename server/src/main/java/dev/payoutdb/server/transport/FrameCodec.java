@@ -2,12 +2,15 @@ package dev.payoutdb.server.transport;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.util.Native;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.runtime.Network;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
@@ -29,9 +32,24 @@ final class FrameCodec {
     /** Saves an allocation for each small message. Parsing copies out of it. */
     private final byte[] scratch = new byte[64 << 10];
 
-    /** Loads the native library now, so that the first large transfer, which is often a recovery, does not wait. */
-    FrameCodec() {
-        Native.load();
+    /** Links the native functions, which takes about 200 ms. A process's first large transfer is often a recovery. */
+    static void warmUpCompression() {
+        ByteBuf frame = Unpooled.buffer();
+        FrameCodec codec = new FrameCodec();
+        LogChunk chunk = LogChunk.newBuilder()
+                .setBodies(ByteString.copyFrom(new byte[MIN_COMPRESSED_BYTES]))
+                .build();
+        codec.encode(
+                Envelope.newBuilder()
+                        .setChunkPage(ChunkPage.newBuilder().addChunks(chunk))
+                        .build(),
+                true,
+                frame);
+        try {
+            var _ = codec.decode(frame);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("Cannot decode a frame that this process has compressed", e);
+        }
     }
 
     static void encodeKeepalive(ByteBuf output) {

@@ -35,6 +35,10 @@ public final class NettyNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
     private static final int MAX_HANDSHAKING_CONNECTIONS = 2_048;
     private static final int MAX_WARNINGS_PER_TICK = 2;
+
+    /** Leaves the CPU to the start of this process, and of others on its machine. */
+    private static final long COMPRESSION_WARM_UP_DELAY_MS = 3_000;
+
     private static final int UNREACHABLE_WARNING_TICKS = 10_000 / Connection.TICK_MS;
 
     /** The other half is for received frames and for the encrypted copies of the frames that are being written. */
@@ -91,6 +95,7 @@ public final class NettyNetwork implements Network {
         this.dialer = new Dialer(loop, topologySource.getResolver());
         this.instances = new PeerInstances(loop);
         loop.execute(this::runTick);
+        loop.schedule(COMPRESSION_WARM_UP_DELAY_MS, this::warmUpCompression);
     }
 
     /** Accepts connections on {@code address}. It blocks, so it must not be called on the loop. */
@@ -326,6 +331,12 @@ public final class NettyNetwork implements Network {
     private void flushConnections() {
         while (!flushQueue.isEmpty()) {
             flushQueue.remove().flush();
+        }
+    }
+
+    private void warmUpCompression() {
+        if (!closed && !hasKind(processName, ProcessKind.COORDINATOR)) {
+            loop.executeBlocking(FrameCodec::warmUpCompression, () -> {});
         }
     }
 
