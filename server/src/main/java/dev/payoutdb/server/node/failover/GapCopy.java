@@ -163,7 +163,7 @@ final class GapCopy {
         long position = Math.min(copiedPosition, plan.committedPosition());
         if (pendingSyncCount == 0 && position > log.getCommittedPosition() && continuesCommittedLog()) {
             long matchingPosition = Math.min(position, findCommonPosition());
-            context.stateMachine().expectPromotion();
+            context.stateMachine().expectPromotion(plan.evidence().getEndPosition());
             context.stateMachine()
                     .commitThrough(log.findEndOfWholeChunks(log.getCommittedPosition(), matchingPosition));
         }

@@ -27,6 +27,9 @@ public final class StateMachine {
     /** How long after a catch-up its promotion and first payouts are expected to take, the failure timeout included. */
     private static final long PROMOTION_WINDOW_MS = 3_000;
 
+    /** A larger gap outgrows its generation, and its application would then wait for that one large write. */
+    private static final long MAX_HELD_GAP_POSITIONS = 200_000;
+
     private final Environment environment;
     private final KeyValueStore store;
     private final ShardLog log;
@@ -228,9 +231,11 @@ public final class StateMachine {
         }
     }
 
-    /** Keeps the next changes in memory, so that writing them does not compete with a promotion. */
-    public void expectPromotion() {
-        promotionExpectedUntilMs = environment.loop().monotonicMillis() + PROMOTION_WINDOW_MS;
+    /** Keeps the changes up to {@code endPosition} in memory if they fit, so that writing them does not delay a promotion. */
+    public void expectPromotion(long endPosition) {
+        if (endPosition - state.getApplied().getPosition() <= MAX_HELD_GAP_POSITIONS) {
+            promotionExpectedUntilMs = environment.loop().monotonicMillis() + PROMOTION_WINDOW_MS;
+        }
     }
 
     private boolean isInFailover() {
