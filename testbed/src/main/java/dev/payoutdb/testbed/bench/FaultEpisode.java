@@ -41,7 +41,7 @@ record FaultEpisode(
     private record Write(long sentMicros, long acknowledgedMicros) {}
 
     /** Each {@code *_again_ms} counts from the fault's start. It is 0 without an effect, and at most the fault's duration. */
-    Map<String, Long> computeFigures(History history, ShardMap shardMap, long[] sortedReceiptMicros) {
+    Map<String, Long> computeFigures(History history, ShardMap shardMap, Map<Integer, Long> receiptMicros) {
         List<Write> affected = new ArrayList<>();
         List<Write> others = new ArrayList<>();
         for (int index = 0; index < history.getPayoutCount(); index++) {
@@ -67,7 +67,13 @@ record FaultEpisode(
                         .filter(write -> write.sentMicros() >= startMicros
                                 && write.acknowledgedMicros() - write.sentMicros() > INTERRUPTION_MICROS)
                         .mapToLong(Write::acknowledgedMicros)));
-        figures.put("paying_again_ms", computePayingAgainMs(sortedReceiptMicros));
+        figures.put(
+                "paying_again_ms",
+                computePayingAgainMs(receiptMicros.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sorted()
+                        .toArray()));
+        figures.put("delivery_normal_again_ms", computeDeliveryNormalAgainMs(history, receiptMicros));
         figures.put(
                 "median_normal_again_ms",
                 toOffsetMs(LongStream.iterate(
@@ -88,6 +94,22 @@ record FaultEpisode(
                     Math.round(computeLatencyMs(others, startMicros, endMicros, percentile)));
         }
         return figures;
+    }
+
+    private long computeDeliveryNormalAgainMs(History history, Map<Integer, Long> receiptMicros) {
+        LongStream.Builder lateReceiptMicros = LongStream.builder();
+        for (int index = 0; index < history.getPayoutCount(); index++) {
+            long receivedMicros = Math.min(receiptMicros.getOrDefault(index, endMicros), endMicros);
+            if (receivedMicros > startMicros
+                    && history.isAcknowledged(index)
+                    && history.getCommit(index)
+                            .filter(commit -> commit.shard() == 0)
+                            .isPresent()
+                    && receivedMicros - history.getAcknowledgedMicros(index) > INTERRUPTION_MICROS) {
+                lateReceiptMicros.add(receivedMicros);
+            }
+        }
+        return toOffsetMs(lateReceiptMicros.build());
     }
 
     private long computePayingAgainMs(long[] sortedReceiptMicros) {

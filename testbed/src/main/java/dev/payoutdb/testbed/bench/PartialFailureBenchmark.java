@@ -12,19 +12,19 @@ import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 
 /**
  * Injects partial faults one after another under load, and times how shard 0 and the other shards fare in each.
  *
  * @param gapSize the payouts that every follower of shard 0 lacks when a fault starts
- * @param failsBack whether an operator returns the primaries to their first nodes after each fault
+ * @param failsBack whether an operator returns the primaries to their first nodes, and restarts the fault's gateways, after each fault
  */
 public record PartialFailureBenchmark(
         List<PartialFault> faults, Duration faultDuration, Duration restDuration, int gapSize, boolean failsBack) {
@@ -44,20 +44,20 @@ public record PartialFailureBenchmark(
                 episodes.add(runEpisode(benchmark, measurements, fault, episodes.size() + 1));
             }
             History history = benchmark.getGenerator().getHistory();
-            LongStream.Builder receiptMicros = LongStream.builder();
+            Map<Integer, Long> receiptMicros = new HashMap<>();
             new ApiClient(benchmark.getGenerator().getEndpoints()).forEachReceipt(receipt -> {
                 int index = history.findIndex(receipt.idempotencyKey());
                 if (index >= 0
                         && history.getCommit(index)
                                 .filter(commit -> commit.shard() == 0)
                                 .isPresent()) {
-                    receiptMicros.add(ApiModel.parseMicros(receipt.receivedAt()));
+                    receiptMicros.put(index, ApiModel.parseMicros(receipt.receivedAt()));
                 }
             });
-            long[] sortedReceiptMicros = receiptMicros.build().sorted().toArray();
+
             for (FaultEpisode episode : episodes) {
                 Map<String, Long> figures =
-                        episode.computeFigures(history, benchmark.getGenerator().getShardMap(), sortedReceiptMicros);
+                        episode.computeFigures(history, benchmark.getGenerator().getShardMap(), receiptMicros);
                 benchmark.logProgress(
                         "%s %s conditions_ms=%s".formatted(episode.fault(), figures, episode.conditionDelaysMs()));
                 figures.forEach(
@@ -99,8 +99,19 @@ public record PartialFailureBenchmark(
         long promotionCount = sumEpochs(api) - epochSum;
         if (failsBack) {
             cluster.failBack();
+            restartGateways(cluster, fault);
         }
         return new FaultEpisode(fault, baselineEndMicros, startMicros, endMicros, promotionCount, conditionDelaysMs);
+    }
+
+    /** An impaired gateway would otherwise not be sending when the next fault starts. */
+    private static void restartGateways(LocalCluster cluster, PartialFault fault) {
+        for (String name : fault.listProcesses(cluster, FIRST_PRIMARY)) {
+            if (cluster.getClusterFile().getProcess(name).kind().equals(ClusterProcess.GATEWAY)) {
+                cluster.terminate(name);
+                cluster.start(name);
+            }
+        }
     }
 
     private static long sumEpochs(ApiClient api) {
