@@ -72,6 +72,8 @@ public final class ClusterConfig {
         if (random.drawChance(0.3)) {
             config.set(Setting.NODE_MAX_LAG_POSITIONS, random.drawLogUniform(1, 300) - 1);
         }
+        config.set(Setting.DELEGATED_CLAIMS_ENABLED, random.drawChance(0.15) ? 0 : 1);
+        config.set(Setting.CATCH_UP_RECORDS_PER_SECOND, random.drawLogUniform(10, 3_000));
         config.set(Setting.RETURN_DELAY_MS, random.drawLogUniform(200, 30_000));
         return config.set(Setting.RECEIPT_LOG_INTERVAL_MS, random.drawLogUniform(300, 10_000));
     }

@@ -67,6 +67,20 @@ record PartialFaults(SimulatedCluster cluster, FaultClock clock, SeededRandom ra
                         SimulatedCluster.matchDirection(peers, primary))));
     }
 
+    /** Cuts a primary from the other shards, so that the claims that routers delegate fail. */
+    void cutFromOtherShards() {
+        Machine primary = drawPrimary();
+        List<Machine> others = cluster.getMachines(ProcessKind.NODE).stream()
+                .filter(node -> node.getSpec().shard() != primary.getSpec().shard())
+                .toList();
+        clock.blockPackets(
+                "shard-cut",
+                primary.getName(),
+                random.nextBoolean()
+                        ? SimulatedCluster.matchDirection(List.of(primary), others)
+                        : SimulatedCluster.matchDirection(others, List.of(primary)));
+    }
+
     private Machine drawMachine() {
         return random.nextBoolean() ? drawPrimary() : random.drawElement(cluster.getMachines());
     }

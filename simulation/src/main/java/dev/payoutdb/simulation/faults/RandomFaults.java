@@ -49,6 +49,7 @@ public final class RandomFaults {
             MessageCase.SWITCHOVER_OFFER,
             MessageCase.PROMISE_REPLY,
             MessageCase.WRITE_REPLY,
+            MessageCase.CLAIM_REPLY,
             MessageCase.GRANT_REQUEST,
             MessageCase.GRANT_REPLY,
             MessageCase.GRANT_QUERY,
@@ -104,6 +105,8 @@ public final class RandomFaults {
                 partialFaults::slowProcess,
                 partialFaults::slowLink,
                 partialFaults::cutPrimary,
+                partialFaults::cutFromOtherShards,
+                () -> disturbRelay(partialFaults),
                 this::partitionSites,
                 this::partitionAtRandom,
                 this::loseSite,
@@ -206,6 +209,12 @@ public final class RandomFaults {
                 });
             }
         }
+    }
+
+    /** Makes routers relay, and aims a fault at one end of a relayed message. */
+    private void disturbRelay(PartialFaults partialFaults) {
+        partialFaults.cutPrimary();
+        armedTriggers.add(MessageCase.RELAY);
     }
 
     private void injectIntoAnyMachine() {

@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutWrite;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.server.node.state.ShardState;
@@ -48,6 +49,13 @@ final class PathCounter {
                 envelope.getBatchReport()
                         .getStatusesList()
                         .forEach(status -> countValue(trace, "gateway.report", status.getState()));
+            case RELAY ->
+                countValue(trace, "relay", envelope.getRelay().getEnvelope().getMessageCase());
+            case WRITE_REQUEST -> {
+                if (envelope.getWriteRequest().getWritesList().stream().anyMatch(PayoutWrite::hasDelegatedClaim)) {
+                    trace.countPath("write.delegated-claim");
+                }
+            }
             case WRITE_REPLY ->
                 countValue(trace, "write-reply", envelope.getWriteReply().getStatus());
             case RECEIPT_READ ->

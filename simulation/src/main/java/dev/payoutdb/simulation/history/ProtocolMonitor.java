@@ -194,6 +194,14 @@ public final class ProtocolMonitor {
                 firstPullNanosByIncarnation.putIfAbsent(
                         envelope.getPull().getPull().getGatewayIncarnation(),
                         world.scheduler().getNowNanos());
+            case RELAY -> {
+                if (topology.getProcess(source).kind() != ProcessKind.GATEWAY) {
+                    checkPacket(new Packet(
+                            source,
+                            envelope.getRelay().getPeer(),
+                            envelope.getRelay().getEnvelope()));
+                }
+            }
             case HANDOVER -> checkHandover(packet);
             default -> {}
         }

@@ -22,8 +22,10 @@ import dev.payoutdb.simulation.history.ReadChecker;
 import dev.payoutdb.simulation.history.ReadChecker.Demand;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.World;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,6 +75,7 @@ public final class Session {
             List<WriteHistory.Attempt> attempts =
                     requests.stream().map(clients.writes::recordAttempt).toList();
             target.submitPayouts(submissions, demand.options().token(), response -> {
+                checkBatchOrder(response.results());
                 for (int index = 0; index < requests.size(); index++) {
                     Result<WrittenPayout> result = response.results().get(index);
                     checkResult("write", requests.get(index).getIdempotencyKey(), result, demand);
@@ -157,6 +160,24 @@ public final class Session {
                 .execute(() -> call.accept(
                         machine.getRouter(),
                         new Demand(options, world.scheduler().getNowNanos())));
+    }
+
+    /** The payouts that one batch creates for one account are committed in its order. A forced failover reuses positions. */
+    private static void checkBatchOrder(List<Result<WrittenPayout>> results) {
+        Map<String, StoredPayout> lastByAccount = new HashMap<>();
+        for (Result<WrittenPayout> result : results) {
+            if (result instanceof Result.Success<WrittenPayout>(WrittenPayout(StoredPayout payout, boolean replayed))
+                    && !replayed) {
+                StoredPayout earlier = lastByAccount.put(payout.getEvidence().getAccountId(), payout);
+                verify(
+                        earlier == null
+                                || earlier.getCommitEpoch() != payout.getCommitEpoch()
+                                || earlier.getCommitPosition() < payout.getCommitPosition(),
+                        "batch-reordered",
+                        "%s overtook an earlier item of its batch",
+                        payout.getEvidence());
+            }
+        }
     }
 
     /** A replay shows a payout, so it must satisfy the token. It has no staleness budget. */
