@@ -6,6 +6,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,15 +92,21 @@ final class PackedRows {
     /** Returns copies of the rows, one at a time, with {@code prefix} before each key. Another thread may look up rows meanwhile. */
     Iterator<Mutation> iterateInKeyOrder(byte prefix) {
         int[] addresses = entries.longStream().mapToInt(PackedRows::getAddress).toArray();
-        IntArrays.stableSort(addresses, this::compareKeys);
+        long[] abbreviations = abbreviateKeys(addresses);
+        IntComparator order = (left, right) -> abbreviations[left] == abbreviations[right]
+                ? compareKeys(addresses[left], addresses[right])
+                : Long.compareUnsigned(abbreviations[left], abbreviations[right]);
+        int[] sorted = IntStream.range(0, addresses.length).toArray();
+        IntArrays.stableSort(sorted, order);
         return new AbstractIterator<>() {
             private int index;
 
             @Override
             protected @Nullable Mutation computeNext() {
                 while (index < addresses.length) {
-                    int address = addresses[index++];
-                    boolean isReplaced = index < addresses.length && compareKeys(address, addresses[index]) == 0;
+                    int address = addresses[sorted[index++]];
+                    boolean isReplaced =
+                            index < addresses.length && order.compare(sorted[index - 1], sorted[index]) == 0;
                     if (!isReplaced && !isRemoved(address)) {
                         // The copy starts one byte early, to make room for the prefix.
                         byte[] key = Arrays.copyOfRange(getPage(address), getKeyStart(address) - 1, getKeyEnd(address));
@@ -109,6 +117,33 @@ final class PackedRows {
                 return endOfData();
             }
         };
+    }
+
+    /** Returns the 8 bytes of each key after the prefix that all have, so that most comparisons read no page. */
+    private long[] abbreviateKeys(int[] addresses) {
+        int commonLength = Integer.MAX_VALUE;
+        for (int address : addresses) {
+            int first = addresses[0];
+            int mismatch = Arrays.mismatch(
+                    getPage(first),
+                    getKeyStart(first),
+                    getKeyEnd(first),
+                    getPage(address),
+                    getKeyStart(address),
+                    getKeyEnd(address));
+            commonLength = Math.min(commonLength, mismatch < 0 ? readHeader(address, 0) : mismatch);
+        }
+        long[] abbreviations = new long[addresses.length];
+        for (int index = 0; index < addresses.length; index++) {
+            byte[] page = getPage(addresses[index]);
+            int start = getKeyStart(addresses[index]) + commonLength;
+            int end = getKeyEnd(addresses[index]);
+            for (int offset = start; offset < start + Long.BYTES; offset++) {
+                abbreviations[index] =
+                        abbreviations[index] << Byte.SIZE | (offset < end ? Byte.toUnsignedInt(page[offset]) : 0);
+            }
+        }
+        return abbreviations;
     }
 
     /** Includes the keys of replaced and removed rows. */
