@@ -46,14 +46,13 @@ public record StateBenchmark(long payoutCount, int accountCount, boolean hasRand
                     "recent_lookup_us",
                     measureLookups(store, log, Math.max(0, storedCount - accountCount), storedCount));
         }
+        figures.put("disk_bytes_per_payout", (double) sumFileSizes(OfflineStore.getStatePath(directory)) / storedCount);
         long startNanos = System.nanoTime();
         try (OfflineStore store = new OfflineStore(directory, topology)) {
             store.openState();
             figures.put("open_ms", (System.nanoTime() - startNanos) / 1e6);
             figures.put("uncached_lookup_us", measureLookups(store, log, 0, storedCount));
             figures.put("absent_lookup_us", measureLookups(store, log, storedCount, storedCount + lookupCount));
-            figures.put(
-                    "disk_bytes_per_payout", (double) sumFileSizes(OfflineStore.getStatePath(directory)) / storedCount);
         }
         return figures;
     }
