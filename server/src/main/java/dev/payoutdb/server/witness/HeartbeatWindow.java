@@ -1,5 +1,6 @@
 package dev.payoutdb.server.witness;
 
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.topology.Setting;
 import java.util.ArrayDeque;
@@ -14,6 +15,9 @@ final class HeartbeatWindow {
     private static final long ACTIVE_TIMEOUT_MS = 10_000;
     private static final long RATE_INTERVAL_MS = 1_000;
 
+    /** A large body costs the primary as much as several records, and counts as one for each multiple of this. */
+    private static final int RECORD_BYTES = 200;
+
     private record Sample(long receivedAtMs, long durationMs) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
@@ -21,17 +25,19 @@ final class HeartbeatWindow {
     private long epoch;
     private long completedHeartbeat;
     private long rateStartedAtMs;
-    private long rateStartPosition;
+    private long recordCount;
     private long recordsPerSecond;
 
     void recordAppend(WitnessAppend append, long nowMs) {
-        long position = append.getPrevious().getPosition();
+        for (LogChunk chunk : append.getChunksList()) {
+            recordCount += Math.max(chunk.getRecordCount(), chunk.getBodies().size() / RECORD_BYTES);
+        }
         if (append.getGrant().getEpoch() > epoch) {
             epoch = append.getGrant().getEpoch();
             primary = append.getGrant().getNode();
             completedHeartbeat = 0;
             rateStartedAtMs = nowMs;
-            rateStartPosition = position;
+            recordCount = 0;
             samples.clear();
         }
         if (append.getGrant().getEpoch() < epoch || append.getCompletedHeartbeat() <= completedHeartbeat) {
@@ -46,9 +52,9 @@ final class HeartbeatWindow {
             samples.removeFirst();
         }
         if (nowMs - rateStartedAtMs >= RATE_INTERVAL_MS) {
-            recordsPerSecond = 1_000 * Math.max(0, position - rateStartPosition) / (nowMs - rateStartedAtMs);
+            recordsPerSecond = 1_000 * recordCount / (nowMs - rateStartedAtMs);
             rateStartedAtMs = nowMs;
-            rateStartPosition = position;
+            recordCount = 0;
         }
     }
 
