@@ -68,6 +68,39 @@ class CatchUpTest extends Scenario {
     }
 
     @SeededTest
+    void keepsReadingTheNearestWitnessWhenTheOthersAnswerTheSealFirst(long seed) {
+        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        beginStall();
+        List<String> keys = writePayouts(40);
+        // With such small pages, the west witness receives one chunk in each round trip.
+        cluster.runFor(8_000);
+        Machine west = getWitness(Site.WEST);
+        network.dropPackets(matchTo(west, MessageCase.SEAL));
+        standby.getLoop().setDiskDelayMs(50);
+        List<Packet> reads = recordPackets(matchFrom(standby, MessageCase.CHUNK_READ));
+
+        awaitPromotionAfter(() -> operator.failOver(standby));
+
+        assertThat(reads).extracting(Packet::destination).containsOnly(west.getName());
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void readsASealedWitnessWhenTheNearestOneDiesDuringTheCatchUp(long seed) {
+        start(seed);
+        List<String> keys = writeGap();
+        PacketFilter reads = network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.CHUNK_READ));
+        operator.failOver(standby);
+        awaitMatch(reads);
+        long startMs = cluster.getWorld().scheduler().getNowMs();
+
+        awaitPromotionAfter(getWitness(Site.WEST)::cutPower);
+
+        assertThat(cluster.getWorld().scheduler().getNowMs() - startMs).isLessThan(600);
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
     void readsNoWitnessWhileThePrimaryIsNotSuspected(long seed) {
         start(seed);
         List<Packet> reads = recordPackets(packet -> packet.hasKind(MessageCase.CHUNK_READ));

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class GapCopy {
     private static final Logger LOG = LoggerFactory.getLogger(GapCopy.class);
 
+    /** The silence after which the read of a catch-up gives way to the sealed witnesses, which are known to be alive. */
+    private static final long CATCH_UP_SILENCE_MS = 250;
+
     private final ShardContext context;
     private final Scope scope;
     private final Runnable onProgress;
@@ -68,10 +71,10 @@ final class GapCopy {
         setPlan(sealedPlan);
         copiedPosition = findCommonPosition();
         ChunkWriter.removeTail(log, copiedPosition);
-        // The catch-up's read goes on if its source has answered the seal, and so is alive.
-        if (read == null || !plan.hasSource(read.source)) {
-            cancelRead();
+        if (read == null) {
             readNextSource();
+        } else if (!plan.hasSource(read.source)) {
+            read.abandonIfSilent();
         }
     }
 
@@ -173,6 +176,8 @@ final class GapCopy {
         private final String source;
         private final long startPosition = copiedPosition;
         private final long startedAtMs = context.getMonotonicMs();
+        private long lastActivityAtMs = startedAtMs;
+        private boolean awaitsDisk;
         private final Scope readScope = context.createScope();
 
         SourceRead(String source) {
@@ -183,8 +188,19 @@ final class GapCopy {
             ChunkFetcher.fetch(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
         }
 
+        /** The nearest witness may be the last to answer the seal, because it is busy with this read. */
+        void abandonIfSilent() {
+            long silenceMs = awaitsDisk ? 0 : context.getMonotonicMs() - lastActivityAtMs;
+            if (silenceMs >= CATCH_UP_SILENCE_MS) {
+                finish(false);
+            } else {
+                readScope.schedule(CATCH_UP_SILENCE_MS - silenceMs, this::abandonIfSilent);
+            }
+        }
+
         @Override
         public void accept(List<LogChunk> chunks) {
+            lastActivityAtMs = context.getMonotonicMs();
             storePage(chunks);
             onProgress.run();
         }
@@ -192,7 +208,12 @@ final class GapCopy {
         /** Bounds the pages that wait in memory for a slow disk. */
         @Override
         public void awaitCapacity(Runnable requestMore) {
-            context.logStore().sync(readScope.guard(requestMore));
+            awaitsDisk = true;
+            context.logStore().sync(readScope.guard(() -> {
+                awaitsDisk = false;
+                lastActivityAtMs = context.getMonotonicMs();
+                requestMore.run();
+            }));
         }
 
         @Override
