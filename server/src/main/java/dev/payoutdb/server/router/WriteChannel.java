@@ -124,7 +124,7 @@ final class WriteChannel {
         int skippedCount = 0;
         while (target != null
                 && skippedCount < queues.size()
-                && inFlight.size() < (target.remote() ? MAX_REMOTE_IN_FLIGHT_BATCHES : MAX_IN_FLIGHT_BATCHES)
+                && inFlight.size() < getBatchLimit(target)
                 && inFlightWriteCount < MAX_IN_FLIGHT_WRITES) {
             Map.Entry<QueueKey, ArrayDeque<WriteSequence.Run>> queue = queues.pollFirstEntry();
             if (queue.getKey().hasLargeRequests() && inFlightWriteCount >= MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS) {
@@ -138,6 +138,13 @@ final class WriteChannel {
             }
             startBatch(runs, target);
         }
+    }
+
+    /** A candidate answers nothing until its epoch starts, and should by then have all held writes. */
+    private int getBatchLimit(WriteTarget target) {
+        return target.remote() || target.epoch() > directory.getEpoch(shard)
+                ? MAX_REMOTE_IN_FLIGHT_BATCHES
+                : MAX_IN_FLIGHT_BATCHES;
     }
 
     private static List<WriteSequence.Run> takeRuns(ArrayDeque<WriteSequence.Run> queue) {
