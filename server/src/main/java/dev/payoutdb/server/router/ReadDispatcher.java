@@ -6,9 +6,11 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.ReadReply;
 import dev.payoutdb.core.proto.ReadRequest;
 import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -73,19 +75,20 @@ final class ReadDispatcher {
     private final Counter cacheAnswers;
     private final Map<ErrorCode, Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
     private final Counter hedges;
-    private long nextRequestId;
+    private final RequestIds requestIds;
     private int pendingCount;
-    private boolean sweepScheduled;
+    private final CoalescingTimer sweepTimer;
     private boolean hedgingDeferred;
 
     ReadDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
         this.futureTokens = futureTokens;
         this.environment = environment;
         this.loop = environment.loop();
+        sweepTimer = new CoalescingTimer(loop::schedule);
         this.directory = directory;
         this.selector = new ReplicaSelector(directory);
         this.cache = new ReadCache(directory);
-        this.nextRequestId = environment.createRandomId();
+        this.requestIds = new RequestIds(environment.createRandomId());
         MeterRegistry metrics = environment.metrics();
         this.followerAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "replica");
         this.primaryAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "primary");
@@ -161,7 +164,7 @@ final class ReadDispatcher {
             for (ShardRead read : batch.reads) {
                 request.addQueries(requireNonNull(read).createQuery(nowNanos, nowMs));
             }
-            long requestId = nextRequestId++;
+            long requestId = requestIds.takeId();
             batch.sentAtNanos = nowNanos;
             batch.sentAtMs = nowMs;
             sentBatches.put(requestId, batch);
@@ -238,11 +241,9 @@ final class ReadDispatcher {
     }
 
     private void scheduleSweep() {
-        if (!sweepScheduled && !sentBatches.isEmpty()) {
-            sweepScheduled = true;
+        if (!sweepTimer.isScheduled() && !sentBatches.isEmpty()) {
             long dueAtMs = loop.monotonicMillis() + SWEEP_INTERVAL_MS;
-            loop.schedule(SWEEP_INTERVAL_MS, () -> {
-                sweepScheduled = false;
+            sweepTimer.schedule(SWEEP_INTERVAL_MS, () -> {
                 // After a pause of this router, the replies are probably in its sockets. It reads them once before it
                 // hedges.
                 hedgingDeferred = !hedgingDeferred && loop.monotonicMillis() - dueAtMs > HEDGE_SLACK_MS / 2;

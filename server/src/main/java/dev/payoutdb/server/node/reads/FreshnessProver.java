@@ -4,6 +4,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.FreshnessReply;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.StateView;
@@ -50,7 +51,7 @@ final class FreshnessProver {
     private long nextProbeId;
     private long lastProbeNanos;
     private long lastReadAtMs;
-    private boolean demandScheduled;
+    private final CoalescingTimer demandTimer;
     private OptionalLong unansweredSinceMs = OptionalLong.empty();
     /** Followers' probes since the last confirmation. It is not a count of open calls, because some never complete. */
     private int unconfirmedProbeCount;
@@ -64,6 +65,7 @@ final class FreshnessProver {
             Runnable onProgress) {
         this.environment = environment;
         this.loop = environment.loop();
+        demandTimer = new CoalescingTimer(loop::schedule);
         this.shard = shard;
         this.state = state;
         this.host = host;
@@ -115,14 +117,10 @@ final class FreshnessProver {
 
     /** Ensures that a probe begins at or after {@code requiredNanos}. All callers share one probe per interval. */
     void requestProbe(long requiredNanos) {
-        if (demandScheduled || (nextProbeId != firstProbeId && lastProbeNanos - requiredNanos >= 0)) {
+        if (demandTimer.isScheduled() || (nextProbeId != firstProbeId && lastProbeNanos - requiredNanos >= 0)) {
             return;
         }
-        demandScheduled = true;
-        loop.schedule(Math.max(0, DEMAND_INTERVAL_MS - getMsSinceLastProbe()), () -> {
-            demandScheduled = false;
-            sendProbe();
-        });
+        demandTimer.schedule(Math.max(0, DEMAND_INTERVAL_MS - getMsSinceLastProbe()), this::sendProbe);
     }
 
     private long getMsSinceLastProbe() {

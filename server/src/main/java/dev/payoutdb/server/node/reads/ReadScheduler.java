@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.ReadRequest;
 import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
@@ -56,9 +57,9 @@ final class ReadScheduler {
     private final Counter expiredCounter;
     private long lastEmptyNanos;
     private long sliceEndNanos;
-    private boolean sliceScheduled;
-    private boolean wakeScheduled;
-    private boolean waitCheckScheduled;
+    private final CoalescingTimer sliceTimer;
+    private final CoalescingTimer wakeTimer;
+    private final CoalescingTimer waitCheckTimer;
 
     ReadScheduler(
             Environment environment,
@@ -70,6 +71,9 @@ final class ReadScheduler {
         this.diskReads = diskReads;
         this.environment = environment;
         this.loop = environment.loop();
+        waitCheckTimer = new CoalescingTimer(loop::schedule);
+        wakeTimer = new CoalescingTimer(loop::schedule);
+        sliceTimer = new CoalescingTimer(loop::schedule);
         this.host = host;
         this.evaluator = evaluator;
         this.replies = replies;
@@ -107,7 +111,7 @@ final class ReadScheduler {
 
     private void enqueueReads(List<PendingRead> reads) {
         queue.addAll(reads);
-        if (sliceScheduled) {
+        if (sliceTimer.isScheduled()) {
             replies.flush();
         } else {
             runSlice(0);
@@ -159,12 +163,8 @@ final class ReadScheduler {
         if (queue.isEmpty()) {
             lastEmptyNanos = startNanos;
         } else {
-            sliceScheduled = true;
             long dueNanos = sliceEndNanos + TimeUnit.MILLISECONDS.toNanos(delayMs);
-            loop.schedule(delayMs, () -> {
-                sliceScheduled = false;
-                runSlice(loop.nanoTime() - dueNanos);
-            });
+            sliceTimer.schedule(delayMs, () -> runSlice(loop.nanoTime() - dueNanos));
         }
     }
 
@@ -221,23 +221,13 @@ final class ReadScheduler {
 
     /** Checks the waiting reads again, in a task of its own, so that the caller's work is not delayed. */
     void wakeReads() {
-        if (!waiting.isEmpty() && !wakeScheduled) {
-            wakeScheduled = true;
-            loop.schedule(0, () -> {
-                wakeScheduled = false;
-                checkWaitingReads();
-            });
+        if (!waiting.isEmpty()) {
+            wakeTimer.schedule(0, this::checkWaitingReads);
         }
     }
 
     private void scheduleWaitCheck() {
-        if (!waitCheckScheduled) {
-            waitCheckScheduled = true;
-            loop.schedule(WAIT_CHECK_INTERVAL_MS, () -> {
-                waitCheckScheduled = false;
-                checkWaitingReads();
-            });
-        }
+        waitCheckTimer.schedule(WAIT_CHECK_INTERVAL_MS, this::checkWaitingReads);
     }
 
     private void checkWaitingReads() {
@@ -255,7 +245,7 @@ final class ReadScheduler {
             evaluator.requestProgress(waiting.getLast());
             scheduleWaitCheck();
         }
-        if (!sliceScheduled && !queue.isEmpty()) {
+        if (!sliceTimer.isScheduled() && !queue.isEmpty()) {
             runSlice(0);
         }
     }

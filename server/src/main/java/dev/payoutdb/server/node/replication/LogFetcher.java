@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.RequestIds;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +40,7 @@ public final class LogFetcher {
     private Cancellable nextFetch = () -> {};
     private boolean awaitingReply;
     private boolean madeProgress;
-    private long requestId;
+    private final RequestIds requestIds;
 
     /** The request ID and the source of the last fetch that was no probe. */
     private long fetchRequestId;
@@ -60,7 +61,7 @@ public final class LogFetcher {
         this.scope = scope;
         this.snapshotLoader = snapshotLoader;
         this.sourceSelector = sourceSelector;
-        requestId = context.environment().createRandomId();
+        requestIds = new RequestIds(context.environment().createRandomId());
         maxBytes = context.getPageBytes();
     }
 
@@ -90,16 +91,17 @@ public final class LogFetcher {
         }
         awaitingReply = true;
         madeProgress = false;
+        long requestId = requestIds.takeId();
         boolean isProbe = hasTimedOut && source.get().equals(fetchSource) && isPrimary.test(fetchSource);
         if (!isProbe) {
             lastFetchAtMs = context.getMonotonicMs();
             fetchSource = source.get();
-            fetchRequestId = requestId + 1;
+            fetchRequestId = requestId;
         }
         context.send(
                 source.get(),
                 context.createMessage()
-                        .setRequestId(++requestId)
+                        .setRequestId(requestId)
                         .setFetch(Fetch.newBuilder()
                                 .setCommitted(context.getCommitted())
                                 .setIncarnation(context.messenger().getIncarnation())
@@ -153,7 +155,7 @@ public final class LogFetcher {
         if (snapshotLoader.blocksFetches() || !reply.getPrevious().equals(context.getCommitted())) {
             return;
         }
-        boolean isLatest = envelope.getRequestId() == requestId;
+        boolean isLatest = envelope.getRequestId() == requestIds.getLastId();
         if (reply.getResult() != FetchReply.Result.CHUNKS) {
             if (isLatest && reply.getResult() == FetchReply.Result.DIVERGED) {
                 snapshotLoader.archiveDivergedData();
@@ -177,7 +179,7 @@ public final class LogFetcher {
                     endPosition,
                     reply.getCommittedPosition());
             context.stateMachine().commitThrough(endPosition);
-        } else if (envelope.getRequestId() < fetchRequestId || envelope.getRequestId() > requestId) {
+        } else if (envelope.getRequestId() < fetchRequestId || envelope.getRequestId() > requestIds.getLastId()) {
             return;
         }
         recordSearch(reply);
