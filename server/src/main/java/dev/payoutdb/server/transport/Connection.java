@@ -340,7 +340,7 @@ final class Connection {
             Envelope envelope = network.getCodec().decode(input);
             sourceLink.resetBackoff();
             if (envelope != null) {
-                sourceLink.recordMessage();
+                sourceLink.recordMessage(envelope);
                 network.deliver(peer, sourceLink.getProcessName(), envelope);
             }
         }

@@ -211,8 +211,10 @@ final class Link {
         backoffMs = 0;
     }
 
-    void recordMessage() {
-        redialer.recordReply();
+    void recordMessage(Envelope envelope) {
+        if (envelope.hasWitnessAppendReply()) {
+            redialer.recordReply(envelope.getRequestId());
+        }
     }
 
     void handleClosed(Connection connection, CloseReason reason) {

@@ -26,6 +26,7 @@ final class StallRedialer {
     private final Link link;
     private @Nullable Envelope unansweredHeartbeat;
     private long unansweredSinceMs;
+    private long requiredRequestId;
     private @Nullable Cancellable timer;
     private @Nullable Connection replacement;
     private long replacementStartedAtMs = Long.MIN_VALUE;
@@ -47,7 +48,12 @@ final class StallRedialer {
         unansweredHeartbeat = heartbeat;
     }
 
-    void recordReply() {
+    /** During a stall, a retransmitted reply to an old heartbeat does not show that the other direction has recovered. */
+    void recordReply(long requestId) {
+        if (requestId < requiredRequestId && getStallMs() <= MAX_STALL_MS) {
+            return;
+        }
+        requiredRequestId = 0;
         replaced = false;
         unansweredHeartbeat = null;
         abortReplacement();
@@ -76,6 +82,7 @@ final class StallRedialer {
         }
         timer = network.getLoop().schedule(Math.max(DIAL_INTERVAL_MS, STALL_MS - stallMs), this::dialIfStalled);
         if (needsReplacement()) {
+            requiredRequestId = unansweredHeartbeat.getRequestId();
             network.dial(link.getPeer(), () -> {}, this::startReplacement);
         }
     }

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.StatusQuery;
 import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
@@ -322,16 +323,26 @@ class NettyNetworkTest {
     }
 
     @Test
-    void resendsAnUnansweredHeartbeatOnANewConnection() throws Exception {
+    void resendsAHeartbeatOnANewConnectionIfOnlyAnOlderOneIsAnswered() throws Exception {
         TestPeer witness = startPeer("witness-east");
         TestPeer primary = startPeer(EAST);
         Envelope heartbeat = Envelope.newBuilder()
+                .setRequestId(2)
                 .setWitnessAppend(WitnessAppend.getDefaultInstance())
                 .build();
 
         primary.send("witness-east", heartbeat);
 
         assertThat(witness.waitForMessage().envelope()).isEqualTo(heartbeat);
+        witness.loop.execute(() -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(700));
+            witness.network.send(
+                    EAST,
+                    Envelope.newBuilder()
+                            .setRequestId(1)
+                            .setWitnessAppendReply(WitnessAppendReply.getDefaultInstance())
+                            .build());
+        });
         assertThat(witness.waitForMessage().envelope()).isEqualTo(heartbeat);
         await().atMost(TIMEOUT).until(() -> primary.countClosed("local") >= 1);
     }
