@@ -51,7 +51,7 @@ public enum Setting {
     LOG_SEGMENT_BYTES(32 << 20, 1, Integer.MAX_VALUE),
     /** How long changed rows stay in memory before they are written to the key-value store. */
     STATE_WRITE_INTERVAL_MS(2_000, 0, 3_600_000),
-    /** The estimated heap at which changed rows are written early. A gap may take three times as much. */
+    /** The estimated heap at which changed rows are written early. A gap may take five times as much. */
     STATE_GENERATION_BYTES(16 << 20, 1, Integer.MAX_VALUE),
     /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
     STATE_FLUSH_POSITIONS(200_000, 1, Integer.MAX_VALUE),

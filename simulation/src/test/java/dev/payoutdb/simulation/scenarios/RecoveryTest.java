@@ -18,6 +18,7 @@ import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** The order of a recovery's steps, and what each costs in round trips. */
 class RecoveryTest extends Scenario {
@@ -194,6 +195,27 @@ class RecoveryTest extends Scenario {
         assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.UNRESOLVED);
         write(createSession(), request);
         assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.RECOVERED);
+    }
+
+    @Test
+    void paysOnEveryShardOfALostRegionThroughARateLimitedBank() {
+        start(1, new ClusterConfig().setShardCount(12).setBankLimits(1_000, 30));
+        stallReplication();
+        List<PayoutRequest> gap = cluster.getShards().stream()
+                .map(shard -> clients.createRequest(shard, shard))
+                .toList();
+        gap.forEach(request -> write(createSession(), request));
+        cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+        long diedAtMs = cluster.getWorld().scheduler().getNowMs();
+
+        List<PayoutRequest> requests = cluster.getShards().stream()
+                .map(shard -> clients.createRequest(shard, (shard + 1) % 12))
+                .toList();
+        requests.forEach(request -> sendWrite(createSession(), request));
+        awaitReceipts(requests.stream().map(PayoutRequest::getIdempotencyKey).toList());
+
+        assertThat(cluster.getWorld().scheduler().getNowMs() - diedAtMs - Setting.FAILURE_TIMEOUT_MS.getDefaultValue())
+                .isLessThan(700);
     }
 
     /** A catch-up stops at the first chunk without bodies, so the whole gap is the tail. */

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
 
-    /** By default a gap of 50,000 payouts fits one generation, and is reconciled without a read from the store. */
-    private static final int GAP_GENERATION_FACTOR = 3;
+    /** By default a gap of 50,000 payouts fits one generation, also without bodies, and is reconciled without a read from the store. */
+    private static final int GAP_GENERATION_FACTOR = 5;
 
     /** How long after a catch-up its promotion and first payouts are expected to take, the failure timeout included. */
     private static final long PROMOTION_WINDOW_MS = 3_000;
