@@ -96,7 +96,7 @@ public final class Gateway {
         this.environment = environment;
         this.incarnation = environment.createRandomId();
         this.health = new GatewayHealth(environment.loop(), environment.processName());
-        this.recorders = new RecorderDirectory(environment, incarnation);
+        this.recorders = new RecorderDirectory(environment, incarnation, health);
         this.grants = new WriteGrants(environment, recorders, pullers);
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
             pollers.add(new PrimaryPoller(environment, shard, this::isProviderReady));

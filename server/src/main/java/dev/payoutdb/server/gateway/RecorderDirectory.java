@@ -46,7 +46,13 @@ final class RecorderDirectory {
      */
     private static final long NEAR_LOCAL_ROUND_TRIP_MS = 50;
 
-    private static final long WARNING_DELAY_MS = 15_000;
+    private static final long WARNING_DELAY_MS = 6_000;
+
+    /** A reply is late if it exceeds the least round trip by this much, which is less than a TCP retransmission adds. */
+    private static final long MIN_LATE_REPLY_MS = 150;
+
+    /** One pause of the gateway delays fewer of a recorder's replies. */
+    private static final int MIN_LATE_REPLIES = 3;
 
     private static final class Candidate {
         final Queue<Long> roundTripsMs = EvictingQueue.create(ROUND_TRIP_SAMPLE_COUNT);
@@ -59,6 +65,14 @@ final class RecorderDirectory {
             return !roundTripsMs.isEmpty() && unansweredProbeCount <= MAX_UNANSWERED_PROBES;
         }
 
+        boolean hasLateReplies() {
+            long limitMs = getRoundTripMs() + MIN_LATE_REPLY_MS;
+            return roundTripsMs.stream()
+                            .filter(roundTripMs -> roundTripMs > limitMs)
+                            .count()
+                    >= MIN_LATE_REPLIES;
+        }
+
         /** The minimum excludes the time that replies wait in a busy gateway. */
         long getRoundTripMs() {
             return Collections.min(roundTripsMs);
@@ -67,12 +81,14 @@ final class RecorderDirectory {
 
     private final Environment environment;
     private final long gatewayIncarnation;
+    private final GatewayHealth health;
     private final Map<String, Candidate> candidates = new TreeMap<>();
     private List<RecorderId> selected = List.of();
     private long nextProbeAtMs;
     private long lastSelectedAtMs;
 
-    RecorderDirectory(Environment environment, long gatewayIncarnation) {
+    RecorderDirectory(Environment environment, long gatewayIncarnation, GatewayHealth health) {
+        this.health = health;
         this.environment = environment;
         this.gatewayIncarnation = gatewayIncarnation;
         this.nextProbeAtMs = environment.loop().monotonicMillis();
@@ -107,6 +123,15 @@ final class RecorderDirectory {
                 .isPresent();
     }
 
+    /** Returns whether most recorders' replies are often late, so that the cause is probably this gateway's network. */
+    private boolean isNetworkLossy() {
+        return 2
+                        * candidates.values().stream()
+                                .filter(candidate -> candidate.isAnswering() && candidate.hasLateReplies())
+                                .count()
+                > candidates.size();
+    }
+
     private Optional<Candidate> findAvailable(RecorderId recorder) {
         return Optional.ofNullable(candidates.get(recorder.getName()))
                 .filter(candidate -> candidate.isAnswering() && candidate.id.equals(recorder));
@@ -116,6 +141,9 @@ final class RecorderDirectory {
     void sendProbesIfDue(long nowMs, Supplier<List<RateUsage>> listRateUsages) {
         if (nowMs < nextProbeAtMs) {
             return;
+        }
+        if (isNetworkLossy()) {
+            health.recordImpairment("Its network loses or delays packets");
         }
         lastSelectedAtMs = selected.isEmpty() ? lastSelectedAtMs : nowMs;
         nextProbeAtMs = nowMs + PROBE_INTERVAL_MS;

@@ -60,6 +60,8 @@ final class ShardPuller {
     /** The latest handovers, with a 1 for a slow or missing one and the newest in the lowest bit. */
     private int slowHandoverBits;
 
+    private long lastSlowHandoverAtNanos;
+
     /** Whether the last pull went unanswered. Pulls then ask for no payouts, because their handovers may be lost too. */
     private boolean probing;
 
@@ -75,6 +77,7 @@ final class ShardPuller {
         this.requestIdBase = environment.createRandomId();
         this.nextPullAtMs = environment.loop().monotonicMillis();
         this.nextStatusQueryAtMs = nextPullAtMs;
+        this.lastSlowHandoverAtNanos = environment.loop().nanoTime();
     }
 
     PullTable getTable() {
@@ -132,9 +135,9 @@ final class ShardPuller {
         long nowNanos = environment.loop().nanoTime();
         boolean unanswered = primary.isEmpty();
         while (!openPulls.isEmpty() && openPulls.firstEntry().getValue().isExpired(nowNanos)) {
+            recordHandover(openPulls.firstEntry().getValue(), true);
             // If only the handover was lost, the primary's query would be lost too.
             reportPull(openPulls.firstEntry().getValue().id());
-            recordHandover(true);
             probing = openPulls.isEmpty();
             pipelineDepth.reset();
             backlog = false;
@@ -163,7 +166,12 @@ final class ShardPuller {
         return pipelineDepth.get() > 1;
     }
 
-    private void recordHandover(boolean isSlow) {
+    /** One pause of the primary delays all open pulls, which count as one. */
+    private void recordHandover(IssuedPull pull, boolean isSlow) {
+        if (pull.sentAtNanos() - lastSlowHandoverAtNanos < 0) {
+            return;
+        }
+        lastSlowHandoverAtNanos = isSlow ? environment.loop().nanoTime() : lastSlowHandoverAtNanos;
         slowHandoverBits = ((slowHandoverBits << 1) | (isSlow ? 1 : 0)) & RECENT_HANDOVER_MASK;
     }
 
@@ -221,7 +229,7 @@ final class ShardPuller {
         }
         openPulls.remove(pull.getSequence());
         long roundTripNanos = environment.loop().nanoTime() - pull.sentAtNanos();
-        recordHandover(TimeUnit.NANOSECONDS.toMillis(roundTripNanos) - handover.getHeldMs() > MAX_TRANSIT_MS);
+        recordHandover(pull, TimeUnit.NANOSECONDS.toMillis(roundTripNanos) - handover.getHeldMs() > MAX_TRANSIT_MS);
         probing = false;
         backlog = handover.getBacklog();
         if (backlog) {

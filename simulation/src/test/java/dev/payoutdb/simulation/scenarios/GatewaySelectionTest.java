@@ -96,6 +96,26 @@ class GatewaySelectionTest extends Scenario {
     }
 
     @SeededTest
+    void bypassesAGatewayWhoseNetworkRetransmits(long seed) {
+        start(seed);
+        for (int count = 0; count < 5; count++) {
+            PacketFilter delayed = network.holdPackets(packet -> packet.source().equals(SENDER));
+            cluster.runFor(250);
+            delayed.remove();
+            cluster.runFor(150);
+        }
+
+        assertThat(listGateways(writeSteadily(3_000))).containsOnly("gateway-west");
+    }
+
+    @SeededTest
+    void paysEveryPayoutWhileTheGatewayIsCutFromTheBank(long seed) {
+        start(seed);
+
+        assertRecoveryFrom(() -> bank.setConnected(SENDER, false));
+    }
+
+    @SeededTest
     void keepsItsGatewayThroughOnePause(long seed) {
         start(seed);
         schedulePause(getMachine(SENDER), 500, 500);
