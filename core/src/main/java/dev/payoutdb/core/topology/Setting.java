@@ -2,8 +2,8 @@ package dev.payoutdb.core.topology;
 
 /** The numeric settings, as (default, minimum, maximum). The topology file overrides one by its name in lower case. */
 public enum Setting {
-    /** How long two witnesses must see no completed heartbeat before the standby starts a candidacy. */
-    FAILURE_TIMEOUT_MS(1_400, 1, 3_600_000),
+    /** How long two witnesses must hear nothing from the primary before a candidacy. See journal/failure-timeout.md. */
+    FAILURE_TIMEOUT_MS(1_150, 1, 3_600_000),
     /** The time between a primary's heartbeats. Followers begin to query the witnesses when one is 350 ms late. */
     HEARTBEAT_INTERVAL_MS(100, 1, 500),
     /** The extra silence that each further rank of follower waits for. */
