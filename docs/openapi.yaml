@@ -1660,7 +1660,7 @@ components:
             properties:
               name: {type: string}
               role: {type: string, enum: [primary, standby, replica, fenced, unreachable]}
-              candidate: {type: boolean, description: The node stands for promotion. Its role is `standby` meanwhile.}
+              candidate: {type: boolean, description: The node is a candidate for promotion. Its role is `standby` meanwhile.}
               site: {type: string}
               epoch: {$ref: '#/components/schemas/OptionalCount'}
               applied_position: {$ref: '#/components/schemas/OptionalCount'}

@@ -93,3 +93,44 @@ A timeout that is right for one failover can be wrong for the next, because a ne
 its promotion. On two starved cores, one shard went through five epochs in 14 s. `FailureDetector` therefore multiplies the
 timeout by one more than the epoch changes that it has seen in the last 30 s, up to four times. The first failover is not slowed. A second
 real death within 30 s is detected after 2.8 s instead of 1.4 s. The runs above avoid the damping, and do not measure it.
+
+[A later change](exit-verdict.md#damping) limits the damping to failovers whose old primary proved to be alive.
+
+## Down to 1,150 ms
+
+A silent death should cost 1.6 s in all, which needs a shorter timeout. The earlier tests had used only pauses. Real packet loss showed that even 1,400 ms was
+too short: TCP retransmits after about 0.2, 0.6 and 1.5 s, so a loss of 985 ms is a silence of 1.5 s.
+
+| Option for a signal without backoff | Cost | Decision |
+|---|---|---|
+| UDP heartbeats | Another port and its own authentication. Where a firewall drops them, the default would silently be unsafe. | Not built |
+| Spare idle connections, used in turn | Their keepalives put them into backoff too. | Not built |
+| The witness dials the primary's machine | A hung process still accepts connections. | Not built |
+| The primary dials every 25 ms once it has had no reply for 300 ms | Two more round trips, for TCP and TLS | Built. Commits resume on that connection too. |
+
+Four more changes make room for the shorter timeout:
+
+- It runs from the primary's last *message*, and an idle primary sends one every 50 ms. A completed heartbeat still has 1.25 timeouts, which is about the old 1,400 ms.
+- A witness adds the two round trips of the new connection: 24 ms for a primary in east, and 120 ms in west.
+- Witnesses notify the nodes after a quarter of the timeout. A follower's own suspicion takes 450 ms, which is too late for a timeout of 400 ms.
+- The standby times a query to arrive just as the timeout ends, instead of up to 50 ms later.
+
+In the simulation, `experiment failure-timeout --pauses 999 --count 100` now has 5 failovers at 1,000 ms in east, and none from 1,025 ms or in west.
+
+The real test used 15 machines with the site delays, and 3 shards with 300 payouts and 2,500 reads a second each. Every 4 s, each primary's machine got one fault of 968 to 992 ms. Of each six, one was SIGSTOP, two a
+total packet loss in both directions, one outbound, one inbound, and one a loss of 50%. Packets were dropped at the receiver, because the sender's own firewall would report the drop to TCP.
+
+| Build | Timeout, ms | Primaries | Faults | Failovers |
+|---|---|---|---|---|
+| `1ccdbda6`, before these changes | 1,400 | East | 89, most after the role had left | All 3 primaries, within the first 20 s |
+| `72123dac` | 1,150 | East | 89 | 0 |
+| `72123dac` | 1,150 | West | 78, some after the role had left | **2** |
+| The same with the fix below | 1,150 | West | 69 | 0 |
+
+The two failovers were a defect. After a loss in both directions, the witness's retransmitted *reply* arrived during the handshake, and cancelled the new connection, while the
+primary's own direction was still in backoff. Now only the reply to a recent heartbeat cancels it. The simulation could not have found this, since it has no TCP.
+
+After the fix, the new connection to central was ready at most 1,138 ms after the start of a total loss, and 1,198 ms after that of a 50% loss. The limit there is 1,270 ms.
+So 1,100 ms would leave 22 ms, and the default is **1,150 ms**.
+
+Not measured: east again after the fix, an idle cluster with real loss, and pauses on a starved machine. There a paused primary now has about 170 ms to be scheduled, instead of about 300.

@@ -383,7 +383,7 @@ public final class RandomFaults {
                         : random.drawElement(cluster.getNodes(shard)).getName());
     }
 
-    /** Asks one or two nodes to stand at the same time. */
+    /** Asks one or two nodes to start a candidacy at the same time. */
     private void failOver() {
         List<Machine> nodes = cluster.getNodes(drawShard());
         operator.failOver(random.drawElement(nodes));

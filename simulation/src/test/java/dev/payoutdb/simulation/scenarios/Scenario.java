@@ -56,7 +56,7 @@ import org.junit.jupiter.api.AfterEach;
 abstract class Scenario {
     static final long TIMEOUT_MS = 30_000;
     private static final long RETRY_INTERVAL_MS = 100;
-    /** Long enough for every follower to have stood for promotion, if it were going to. */
+    /** Long enough for every follower to have started a candidacy, if it were going to. */
     static final long OBSERVATION_MS = 8_000;
 
     static final OptionalLong NO_BUDGET = OptionalLong.empty();

@@ -52,7 +52,7 @@ abstract class AbstractClusterTest {
         return scenario.startLoad(100, 100);
     }
 
-    /** Sleeps until the standby and every replica would have stood for promotion, had they suspected the primary. */
+    /** Sleeps until the standby and every replica would have started a candidacy, had they suspected the primary. */
     void waitOutFailureDetection() {
         ClusterOptions options = createOptions();
         Polling.sleep(Duration.ofMillis(2 * options.getSetting(Setting.FAILURE_TIMEOUT_MS)

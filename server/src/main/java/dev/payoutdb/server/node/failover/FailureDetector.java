@@ -58,7 +58,7 @@ public final class FailureDetector {
         /** Returns the newest epoch that the node knows to have had an active primary. */
         long getKnownEpoch();
 
-        /** Returns whether the node is a follower that has not heard of a completed heartbeat lately. */
+        /** Returns whether the node is a follower that has not heard of a completed heartbeat recently. */
         boolean suspectsPrimary();
 
         /** Returns the standby that the last primary announced, or an empty string. */
@@ -326,7 +326,7 @@ public final class FailureDetector {
         return Math.min(1 + falseFailoverCount, MAX_DAMPING_FACTOR);
     }
 
-    /** Returns 0 for the standby, and higher values for the nodes that stand in for it. */
+    /** Returns 0 for the standby, and higher values for the later successors. */
     private int getRank(String primary) {
         List<String> successors = new ArrayList<>(context.getSuccessors(primary));
         if (successors.remove(host.getAnnouncedStandby())) {
