@@ -271,7 +271,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             writeIntake.receiveRequest(peer, envelope);
             return;
         }
-        if (role instanceof Primary primary && primary.receive(peer, envelope)) {
+        if (role instanceof Primary primary && primary.receiveEnvelope(peer, envelope)) {
             if (role == primary && envelope.hasWitnessAppendReply() && primary.countFencedWitnesses() >= 2) {
                 LOG.warn("Fenced: two witnesses have promised an epoch after epoch={}", primary.getEpoch());
                 stepDown();
@@ -316,7 +316,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     }
 
     private void dispatchWrites(String peer, Envelope request) {
-        if (!(role instanceof Primary primary && primary.receive(peer, request))) {
+        if (!(role instanceof Primary primary && primary.receiveEnvelope(peer, request))) {
             WriteHandler.refuse(context, peer, request, WriteStatus.NOT_PRIMARY);
         }
     }

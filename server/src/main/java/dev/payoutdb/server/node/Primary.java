@@ -216,7 +216,7 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     /** Handles a message, and returns false if it is not for this primary in its present state. */
-    boolean receive(String peer, Envelope envelope) {
+    boolean receiveEnvelope(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
             case WITNESS_APPEND_REPLY -> quorum.receive(peer, envelope);
             case CLAIM_REQUEST, WRITE_REQUEST -> writePacer.receive(peer, envelope);
@@ -287,7 +287,7 @@ final class Primary implements NodeRole, WitnessRetention {
             }
             case SWITCHOVER -> {
                 if (!AdminResults.refuseOtherEpoch(context, router, envelope, request.getSwitchover(), getEpoch())) {
-                    switchover.begin(
+                    switchover.beginAttempt(
                             PromotionTrigger.OPERATOR_REQUEST,
                             request.getSwitchover(),
                             (code, message) -> AdminResults.reply(context, router, envelope, code, message));

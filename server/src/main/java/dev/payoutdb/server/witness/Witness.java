@@ -105,8 +105,8 @@ public final class Witness {
                 .map(shards::get)
                 .forEach(WitnessShard::revokeFormatIfUnused);
         for (Map<Integer, EpochGrant> promises : findings.sources()) {
-            shards.forEach(
-                    (shard, state) -> state.adopt(promises.getOrDefault(shard, EpochGrant.getDefaultInstance())));
+            shards.forEach((shard, state) ->
+                    state.adoptPromise(promises.getOrDefault(shard, EpochGrant.getDefaultInstance())));
         }
         store.sync(() -> {
             shards.forEach((shard, state) -> state.getLiveness().start(() -> notifyNodes(shard, state)));
@@ -222,7 +222,7 @@ public final class Witness {
         switch (envelope.getMessageCase()) {
             case WITNESS_APPEND -> {
                 heartbeats.recordAppend(envelope.getShard(), envelope.getWitnessAppend());
-                shard.append(
+                shard.receiveAppend(
                         envelope.getWitnessAppend(),
                         envelope.getHistory(),
                         reply -> messenger.send(
@@ -230,7 +230,7 @@ public final class Witness {
             }
 
             case SEAL ->
-                shard.seal(
+                shard.receiveSeal(
                         envelope.getSeal(),
                         status -> messenger.send(
                                 peer, Protos.createReply(envelope).setWitnessStatus(status)));

@@ -93,7 +93,7 @@ final class WitnessShard {
     }
 
     /** Takes over a promise that an earlier incarnation may have made. */
-    void adopt(EpochGrant grant) {
+    void adoptPromise(EpochGrant grant) {
         if (grant.getEpoch() > getPromise().getEpoch()) {
             storage.saveMetadata(storage.getMetadata().toBuilder().setPromise(grant));
         } else if (grant.getEpoch() == getPromise().getEpoch()
@@ -130,7 +130,7 @@ final class WitnessShard {
                 .build();
     }
 
-    void seal(Seal seal, Consumer<WitnessStatus> reply) {
+    void receiveSeal(Seal seal, Consumer<WitnessStatus> reply) {
         if (acceptGrant(seal.getGrant())) {
             liveness.recordSeal(seal.getProgress());
         }
@@ -148,7 +148,7 @@ final class WitnessShard {
         return grant.equals(getPromise());
     }
 
-    void append(WitnessAppend append, History history, Consumer<WitnessAppendReply> output) {
+    void receiveAppend(WitnessAppend append, History history, Consumer<WitnessAppendReply> output) {
         WitnessAppendReply.Builder reply = WitnessAppendReply.newBuilder()
                 .setEpoch(append.getGrant().getEpoch())
                 .setIncarnation(incarnation)

@@ -54,7 +54,7 @@ public final class AutomaticSwitchovers {
     /** Switches over to {@code follower}, which has found this primary degraded. */
     public void receiveRequest(String follower, SwitchoverRequest request) {
         if (request.getEpoch() == context.getState().getApplied().getEpoch()) {
-            switchover.begin(
+            switchover.beginAttempt(
                     PromotionTrigger.DEGRADED,
                     PromotionRequest.newBuilder()
                             .setTarget(follower)
@@ -65,7 +65,7 @@ public final class AutomaticSwitchovers {
     }
 
     private void switchOver(PromotionTrigger trigger, String target, String reason, Consumer<String> onFailure) {
-        switchover.begin(
+        switchover.beginAttempt(
                 trigger,
                 PromotionRequest.newBuilder()
                         .setTarget(target)

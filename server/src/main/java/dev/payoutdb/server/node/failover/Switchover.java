@@ -72,7 +72,7 @@ public final class Switchover {
     }
 
     /** Starts a switchover. {@code onResult} learns whether the target has taken over. */
-    public void begin(PromotionTrigger trigger, PromotionRequest request, BiConsumer<Code, String> onResult) {
+    public void beginAttempt(PromotionTrigger trigger, PromotionRequest request, BiConsumer<Code, String> onResult) {
         String target = request.getTarget().isEmpty() ? followers.getStandby() : request.getTarget();
         if (attempt != null && attempt.isReturn() && !isDraining()) {
             attempt.abort("Another switchover takes precedence.");
