@@ -46,10 +46,18 @@ final class HeartbeatComparison {
         return HeartbeatStatistics.newBuilder()
                 .setDurationMs(Ints.saturatedCast(own.computeDurationMs(nowMs, intervalMs)))
                 .setLatestDurationMs(Ints.saturatedCast(own.computeLatestDurationMs(nowMs, intervalMs)))
-                .setOtherShardsDurationMs(
-                        Ints.saturatedCast(computeMedian(others, other -> other.computeDurationMs(nowMs, intervalMs))))
+                .setOtherShardsDurationMs(Ints.saturatedCast(computeMedian(
+                        others,
+                        other -> Math.max(
+                                0, other.computeDurationMs(nowMs, intervalMs) - computeExtraDistanceMs(own, other)))))
                 .setHot(own.getRecordsPerSecond() > hotRecordsPerSecond)
                 .build();
+    }
+
+    /** Returns by how much the primary of {@code other} is further from its witnesses, which is no sign of overload. */
+    private long computeExtraDistanceMs(HeartbeatWindow own, HeartbeatWindow other) {
+        return Math.clamp(
+                other.getRoundTripMs() - own.getRoundTripMs(), 0, environment.getSetting(Setting.SLOW_COMMIT_MS) / 2);
     }
 
     /** Returns the lower median, or 0 without windows. */

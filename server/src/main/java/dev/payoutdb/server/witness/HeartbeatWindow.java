@@ -26,6 +26,7 @@ final class HeartbeatWindow {
     private long completedHeartbeat;
     private long rateStartedAtMs;
     private long recordCount;
+    private long roundTripMs;
     private long recordsPerSecond;
 
     void recordAppend(WitnessAppend append, long nowMs) {
@@ -44,6 +45,7 @@ final class HeartbeatWindow {
             return;
         }
         completedHeartbeat = append.getCompletedHeartbeat();
+        roundTripMs = append.getRoundTripMs();
         // With a short heartbeat_interval_ms, a brief run between two pauses would otherwise fill the window.
         if (samples.isEmpty() || nowMs - samples.getLast().receivedAtMs() >= MIN_INTERVAL_MS / 2) {
             samples.addLast(new Sample(nowMs, append.getHeartbeatDurationMs()));
@@ -60,6 +62,11 @@ final class HeartbeatWindow {
 
     String getPrimary() {
         return primary;
+    }
+
+    /** Returns the duration of the epoch's fastest heartbeat. */
+    long getRoundTripMs() {
+        return roundTripMs;
     }
 
     long getRecordsPerSecond() {

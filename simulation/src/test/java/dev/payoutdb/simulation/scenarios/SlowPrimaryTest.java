@@ -84,6 +84,15 @@ class SlowPrimaryTest extends DegradationScenario {
         assertThat(getDegradation(standby).getFinding()).isEmpty();
     }
 
+    @Test
+    void movesSlowPrimaryWhileOtherShardIsInFarRegion() {
+        startSettled(1);
+        operator.switchOver(1, "node-1-1");
+        awaitPrimary(getMachine("node-1-1"), TIMEOUT_MS);
+        firstPrimary.getLoop().setDiskDelayMs(70);
+        awaitPrimary(eastReplica, 7_500);
+    }
+
     @SeededTest
     void skipsCandidateThatIsSlowToo(long seed) {
         startSettled(seed);
