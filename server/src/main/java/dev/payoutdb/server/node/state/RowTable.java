@@ -207,7 +207,9 @@ final class RowTable<M, I> implements WriteBackTable {
     private void packRow(String key, I row) {
         byte[] encoded = codec.encoder().apply(row);
         packed.put(key, encoded);
-        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + key.length() + encoded.length;
+        // A write copies its rows twice outside the heap. Packed rows fit a generation most densely, so they weigh
+        // more.
+        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + (key.length() + encoded.length) * 7L / 4;
     }
 
     private void removeReadAhead(String key) {
