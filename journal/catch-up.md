@@ -90,6 +90,8 @@ The rest of the profile is flat: hash lookups that miss the CPU's cache, and Pro
 
 - **Wrong guess: the tail's read waits for a new connection.** A few records from central took 240, 247, 310 and 329 ms, about four round trips. The witness's profile showed
   180 ms in its first call of the compression library, which links native functions lazily. Loading the library at the start had not been enough. Every process but a coordinator now compresses one frame soon after its start.
+- **Wrong guess: the read-ahead's cold code matters.** A follower that keeps up never reads ahead. After 700,000 payouts without a backlog, the first gap took 437, 436, 332 and 341 ms of the
+  loop's CPU time. With one slice in 16 sent through the read-ahead meanwhile, it took 267, 369, 384 and 417 ms. That is within the noise, so it was not kept.
 - **Failure: the nearest witness answered the seal last,** because it was serving the gap. Its read was abandoned, and 87,000 positions came from central. That read now ends only after 250 ms of silence.
 - **A generation of rows was written in the middle of the gap,** because a state that is catching up is readable, and so looked ordinary. A gap of up to 200,000 positions now stays in memory until
   3 s after the copy. For a gap of 500,000 payouts that large generation only stalled the application for about a second, so larger gaps use ordinary ones. These changes were not timed by themselves.

@@ -66,7 +66,9 @@ class ReadConsistencyTest extends Scenario {
                         .set(Setting.REMOTE_BODIES_ENABLED, 0)
                         .set(Setting.STATE_GENERATION_BYTES, 1)
                         .set(Setting.STATE_FLUSH_POSITIONS, 1));
-        PacketFilter fetchReplies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY));
+        PacketFilter fetchReplies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY)
+                .and(packet -> packet.envelope().getFetchReply().getChunksList().stream()
+                        .anyMatch(chunk -> !chunk.getBodies().isEmpty())));
         PacketFilter stall = network.dropPackets(matchTo(westReplica, MessageCase.FETCH_REPLY));
         String key = writePayout();
         long position = getModel().findPayout(key).getCreation().position();

@@ -20,7 +20,6 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -256,8 +255,8 @@ public final class FailureDetector {
         ShardLog log = context.getLog();
         if (witnessBase.getPosition() > log.getCommittedPosition()
                 && LogSummaries.contains(log.getSummary(), witnessBase)
-                && LongStream.rangeClosed(log.getCommittedPosition() + 1, witnessBase.getPosition())
-                        .noneMatch(log::areBodiesMissing)) {
+                && log.findEndOfWholeChunks(log.getCommittedPosition(), witnessBase.getPosition())
+                        == witnessBase.getPosition()) {
             context.stateMachine().commitThrough(witnessBase.getPosition());
         }
     }
