@@ -116,6 +116,16 @@ class GatewaySelectionTest extends Scenario {
     }
 
     @SeededTest
+    void avoidsThePrimarysSiteWhileTheGatewaysOfBothOtherSitesAreImpaired(long seed) {
+        start(seed);
+        network.dropPackets(packet ->
+                packet.hasKind(MessageCase.RECORDER_PROBE) && !packet.source().equals("gateway-east"));
+        cluster.runFor(2_000);
+
+        assertThat(listGateways(writeSteadily(1_000))).containsOnly(SENDER);
+    }
+
+    @SeededTest
     void keepsItsGatewayThroughOnePause(long seed) {
         start(seed);
         schedulePause(getMachine(SENDER), 500, 500);

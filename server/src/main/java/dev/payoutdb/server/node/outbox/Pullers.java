@@ -51,11 +51,26 @@ final class Pullers {
         }
         puller.newest = pull;
         puller.lastPullAtMs = isProbe(pull) ? puller.lastPullAtMs : context.getMonotonicMs();
+        rankPullers();
+        return puller;
+    }
+
+    private void rankPullers() {
         ranked = pullers.values().stream()
-                .filter(other -> hasPulledWithin(other, PRECEDENCE_MS))
+                .filter(puller -> hasPulledWithin(puller, PRECEDENCE_MS))
                 .sorted(precedence)
                 .toList();
-        return puller;
+        long impairedSiteCount = ranked.stream()
+                .filter(puller -> puller.newest.getImpaired() && !context.isInOwnSite(puller.gateway))
+                .map(puller -> context.getSite(puller.gateway))
+                .distinct()
+                .count();
+        if (impairedSiteCount > 1) {
+            // The cause is probably common, such as this site's network, and its loss may follow.
+            ranked = ranked.stream()
+                    .sorted(Comparator.comparing(puller -> context.isInOwnSite(puller.gateway)))
+                    .toList();
+        }
     }
 
     static boolean isProbe(Pull pull) {
