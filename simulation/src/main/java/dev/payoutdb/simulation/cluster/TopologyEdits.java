@@ -5,6 +5,7 @@ import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.simulation.runtime.Site;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,18 @@ public final class TopologyEdits {
     public static Topology setSite(Topology base, String name, Site site) {
         return editProcess(
                 base, name, old -> new ProcessSpec(name, old.kind(), site.getName(), old.shard(), old.witnessGroup()));
+    }
+
+    /** Lists {@code name} first, which makes its site the preferred one of its shard. */
+    public static Topology moveToFront(Topology base, String name) {
+        return copyTopology(
+                base,
+                base.getAllProcesses().stream()
+                        .sorted(Comparator.comparing(process -> !process.name().equals(name)))
+                        .toList(),
+                base.isManualSignOff(),
+                base.getSettingOverrides(),
+                base.getProvider());
     }
 
     public static Topology setWitnessGroup(Topology base, String name, String group) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Site;
+import java.util.List;
 
 /** The primary role returns to the preferred site by itself, unless that is unsafe or an operator objects. */
 class PreferredSiteTest extends Scenario {
@@ -77,6 +80,16 @@ class PreferredSiteTest extends Scenario {
 
         getWitness(Site.EAST).start();
         assertReturnsAfter(0);
+    }
+
+    @SeededTest
+    void staysIfOnlyThePrimarysFilePrefersAnotherSite(long seed) {
+        start(seed, createConfig());
+        List<Packet> probes = recordPackets(packet -> packet.envelope().hasSwitchoverProbe());
+        firstPrimary.setTopology(TopologyEdits.moveToFront(cluster.getTopology(), standby.getName()));
+
+        assertNoPromotion();
+        assertThat(probes).isNotEmpty();
     }
 
     private static ClusterConfig createConfig() {
