@@ -15,6 +15,8 @@ import java.util.List;
 class FailureDetectionTest extends Scenario {
     /** From the decision to the committed epoch start, with the report to the standby: four crossings of the regions. */
     private static final long ELECTION_MS = 230;
+    /** Witnesses add two round trips of 60 ms to a west primary's timeout, where its exit costs them one. */
+    private static final long SILENT_ELECTION_MS = ELECTION_MS + 60;
 
     private static final long FAILURE_TIMEOUT_MS = Setting.FAILURE_TIMEOUT_MS.getDefaultValue();
 
@@ -32,10 +34,11 @@ class FailureDetectionTest extends Scenario {
         start(seed);
 
         assertThat(timePromotion(firstPrimary::cutPower))
-                .isBetween(FAILURE_TIMEOUT_MS, FAILURE_TIMEOUT_MS + ELECTION_MS);
+                .isBetween(FAILURE_TIMEOUT_MS, FAILURE_TIMEOUT_MS + SILENT_ELECTION_MS);
         firstPrimary.start();
         cluster.runFor(10_000);
-        assertThat(timePromotion(standby::cutPower)).isBetween(FAILURE_TIMEOUT_MS, FAILURE_TIMEOUT_MS + ELECTION_MS);
+        assertThat(timePromotion(standby::cutPower))
+                .isBetween(FAILURE_TIMEOUT_MS, FAILURE_TIMEOUT_MS + SILENT_ELECTION_MS);
     }
 
     @SeededTest
@@ -43,7 +46,7 @@ class FailureDetectionTest extends Scenario {
         start(seed, new ClusterConfig().set(Setting.FAILURE_TIMEOUT_MS, 400));
         assertNoPromotion();
 
-        assertThat(timePromotion(firstPrimary::cutPower)).isBetween(400L, 400 + ELECTION_MS);
+        assertThat(timePromotion(firstPrimary::cutPower)).isBetween(400L, 400 + SILENT_ELECTION_MS);
         assertNoPromotion();
     }
 
@@ -55,7 +58,7 @@ class FailureDetectionTest extends Scenario {
         cluster.runFor(3_000);
 
         assertThat(timePromotion(standby::cutPower))
-                .isBetween(2 * FAILURE_TIMEOUT_MS, 2 * FAILURE_TIMEOUT_MS + ELECTION_MS);
+                .isBetween(2 * FAILURE_TIMEOUT_MS, 2 * FAILURE_TIMEOUT_MS + SILENT_ELECTION_MS);
     }
 
     @SeededTest
