@@ -45,3 +45,19 @@ all four damaged nodes repaired themselves, and all five ended with 10,000 of 10
   can catch up from the log, or else lets the most advanced one copy the gap from the witnesses.
 - A repair replaced a log that held the last bodies of unresolved payouts, in 1 of 2,000 seeds. If the snapshot has unresolved
   payouts and lies beyond the log, the node now waits until the primary has searched it.
+- That wait was decided in three places, one of them a delay of 5 s, after which a node trimmed a damaged log that nobody had searched.
+  Each fetch reply now states the search, and `LogDiscardGuard` alone decides. A waiting node has to report, so it also counted
+  as its region's copy although it had no state. Its report now says so.
+
+## A large state is copied as files
+
+Rows cost CPU time on both nodes, and are sent uncompressed. A checkpoint's tables cost a checksum. With eight pages in flight,
+17.5 GB took 76 s on one shared machine.
+
+| Question | Decision |
+|---|---|
+| Which source? | A node in the reader's own site first. Its link is faster, and a failover does not affect it. |
+| A restart of either node | Complete tables are kept, and recognized by the unique ID at their end. The source gets 30 s to return. |
+| The source is lost | Another node has other files. Below 10 MB/s, the copied tables become known rows of a row transfer. Above it the copy starts again, which we estimate to be faster than comparing rows. |
+| A damaged table | The reader verifies each one, and takes the next source. The last resort is rows, which can join two damaged copies. |
+| The log after the checkpoint | Every node keeps it, because any may be the primary by then |
