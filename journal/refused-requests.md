@@ -34,6 +34,11 @@ instead. A shard that missed the action would then spread the stop again, so it 
 A refused batch that precedes a forced failover is released without a lookup. The lost log may have resent its payouts, so receipts prove no
 false refusal there, and the ledger's own reading of the bank's log has already settled those that arrived.
 
+## The region's loss again
+
+On a local shard at 2,000 payouts a second, the bank throttled half of all requests, and only the gateway in the primary's region ran. It had 1,400
+payouts uncertain when we destroyed that region and started the other gateways. 20 s later none was, and each of 186,400 payouts had arrived once. That is one run.
+
 ## What failed
 
 - **Judging a rejection at once.** The gateway counts a rejection against the bank only if no other request was answered meanwhile.
