@@ -9,6 +9,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             WitnessPlacementExperiment.class,
             ClaimOverlapExperiment.class,
+            RemoteWriteExperiment.class,
             ReplayExperiment.class,
             SendTimingExperiment.class,
             FailureTimeoutExperiment.class,

@@ -1,0 +1,38 @@
+# The rate of replication
+
+## A catch-up slows the commits
+
+When 160 followers caught up from 3 minutes behind, the acknowledgement's p99 rose to 830 ms. Each fetched 2 MiB at a time, as fast as it could. A
+primary reads, compresses and encrypts that on its event loop, and shares its machine with two other shards' followers that apply at full speed.
+
+### A fixed rate
+
+The first design gave each follower twice the log's growth plus 30,000 records a second, which finishes in 5 s. Two deployments ran side by side on
+separate machines, one with the limit and one without: 3 shards, 4 vCPUs for three nodes, 100,000 accounts, 300 payouts and 5,000 reads a second on each shard, and a stall of
+180 s. Each had two generators, and ran once.
+
+| | p99 before, median of 20 s | p99 of the worst second | Ratio | Followers current after |
+|---|---|---|---|---|
+| No limit | 50, 51 ms | 188, 176 ms | 3.7, 3.4 | 4 s |
+| 30,000 records a second | 63, 69 ms | 177, 182 ms | 2.8, 2.7 | 6 s |
+
+The goal is 1.5. We had guessed that the size of a reply was the problem, but smaller replies hardly helped: those machines could not apply much faster
+than the limit anyway. No fixed rate suits both them and an idle large machine. That design is commit `e710a4f2`.
+
+### A rate that follows the commit time
+
+The primary times one commit at a time. The rate starts at 3,000 records a second. Every 200 ms it rises by a quarter, or falls to 60% if commits took
+10% and 1 ms longer than before the catch-up. By arithmetic, 3 minutes then take about 4 s where nothing slows, and about 35 s at the minimum. A shard without new payouts, and a
+follower under a second behind, have no limit. Witnesses hold the records meanwhile, so a slower catch-up risks no data.
+
+`CatchUpRateTest` and `ReplicationRateTest` check the control loop. Its effect on the p99 was not measured when it was written.
+
+## A slow link stalls the followers
+
+At 15,000 bytes a second, followers applied 6,600 positions in 40 s, and then stalled for 100 s at a time. The proxy was suspected, but the cause was the
+fetcher. After 1.5 s without a reply it fetched again, and the primary queued another copy behind the one that was still arriving. Halving the size at each
+timeout did not stop the queue from growing.
+
+Now a timeout sends a probe, which asks for no chunks. Replies share one connection, so if the probe's arrives first, the earlier one is lost. Fetches
+also shrink until a reply takes about 750 ms. With the same limit, all four followers advanced in each of 15 intervals of 5 s: by about 290 positions
+a second in west, where the stream is compressed, and 100 in east.

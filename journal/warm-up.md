@@ -1,0 +1,46 @@
+# A router's first requests
+
+## Problem
+
+A router that was restarted at 10,000 reads a second took 1 to 1.5 s for a write, and refused reads for 2 s. After a region's loss, the surviving routers have
+never run their request path, and the median read once took over 1 s for 30 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An AOT cache | It needs a training run for each build; see [process-start.md](process-start.md). |
+| Real reads against the cluster | They would warm the nodes too, but a new cluster has no rows, and writes cannot be rehearsed. |
+| **A second API server in the process, over stub nodes** | Built. It covers HTTP, TLS, JSON and the routing. It does not cover the transport or the nodes. |
+
+The stubs also refuse some reads, because the JVM discards compiled code at the first branch that it has never seen. The router waits a bounded time for the
+warm-up, since a lone router's start is downtime. The rest runs beside the clients, and their requests count toward it.
+
+## Measurements
+
+Two deployments ran side by side on separate machines, once, with 3 shards. Each generator sent 7,500 reads a second over TLS. The warm-up had 100,000
+requests and a wait of 5 s, and took 12 to 19 s. The defaults are now 50,000 and 4 s, to halve that CPU time, and were not measured. The deployment without
+the warm-up also had no delegated claims, which accounts for about 80 ms of its writes through west.
+
+East's router got SIGTERM, so an idle router in west, on 4 vCPUs, got its load:
+
+| Second after the signal | Reads answered, cold | Warm | Write p50, cold | Warm |
+|---|---|---|---|---|
+| 1 | 1,120 | 2,745 | | |
+| 2 | 2,932 | 6,653 | 795 ms | 252 ms |
+| 3 | 5,768 | 6,769 | 299 ms | 182 ms |
+
+The restarted router, on 8 vCPUs, refused no read in either deployment. With the warm-up it listened 7.6 s after its start instead of 3.6 s. Its
+writes had a p99 of 259 and 161 ms in the first two seconds, and 54 ms in the third. Without it, the p99 was 586 to 676 ms for three seconds. Both
+include writes that still went through west.
+
+When east was lost, the warm-up made no clear difference. In both deployments no read was refused from the sixth second on, but the median stayed above
+200 ms for 8 to 10 s. That queue was in the generators: with 1,024 connections and a round trip of 70 ms, each drained it at no more than 10,400 reads a second. They
+also returned to the dead router every second, and so lost 0.4 to 1.1% of their reads. They now probe it with one request. So this run does not show
+whether the product meets 99.9% within 5 s. It gave no reason to warm the nodes, and that was not built.
+
+## Stopping
+
+Vert.x closes idle connections at once, and the others after their reply, both unannounced. A client that has just written its next request cannot tell
+whether it was handled. `ConnectionDrain` holds the shutdown until a reply has said `Connection: close`. In three runs of `bench routing --scenario router_restart`
+with 600 single payouts a second and no reads, none of 31,073 writes lost its reply.

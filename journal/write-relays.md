@@ -1,0 +1,89 @@
+# Writes to primaries that are remote, cut off or down
+
+## Problem
+
+A router sent the claim, waited, and then sent the payout, each on the one direct connection to a primary.
+
+- With primaries in the other region, a write crossed twice: 279 ms from east, and 183 ms from west.
+- A batch that named an account twice took 269 ms instead of 183. The first payout left when its own claim ended, and the second then waited for that commit.
+- While the regions were cut apart, a payout to a client's own region failed if its key hashed to the other: 18 of 40 writes.
+- A shard that was down held every batch that touched it for 10 s.
+- After a failover, held writes left only when the router had heard that the new primary was active.
+
+The bound is one round trip between the regions and two commits: 70 + 2 × 60 = 190 ms from east, and 70 + 2 × 12 = 94 ms from west.
+
+## Who makes the second step
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | For | Against |
+|---|---|---|
+| A router in the other region | No new logic for the write | Routers accept no connections, so no existing topology file would get it. The third site has no router. A relay that retries has state, and its "not committed" is false if a duplicate of the request arrives later. |
+| A gateway there | It is connected to every node | One event loop would handle four messages for each of 12,000 payouts a second, beside the delivery. |
+| The key's primary passes the payout on | One hop less | Any node could write payouts on any shard. |
+| **The account's primary claims the key** | It scales with the shards. The router keeps all retries, and the message keeps its request ID and epoch, so the rules for outcomes stay. | Primaries connect to each other, and a batch makes a claim message for each pair of shards. |
+
+A delegated claim has one attempt. Every failure, a conflict included, is answered with the existing `STALE_CLAIM`, after which the router claims
+the key itself. If key and account are on one shard, both records share a commit. Local writes do not use that shortcut, because it helps 1
+payout in 40, and would flatter benchmarks of one shard.
+
+Four rules were needed. The first three have mutations that `WriteRouteTest` catches. The last has no test of its own.
+
+| Rule | Without it |
+|---|---|
+| The write names the epoch of its claim | The client is told of a conflict, a forced failover loses the rival's claim, and a late copy of the write commits. |
+| After a failed claim, the account's later writes in that message fail too | They overtake it. |
+| A key that a batch repeats is not delegated | Its second item can win the claim. |
+| A conflict from an epoch before the delegated one has an unknown outcome | The same as the first, when the write was sent to a forced candidate. |
+
+## Results
+
+`tools/simulate experiment remote-writes`, 8 shards, 2,400 single payouts a second, virtual time. Milliseconds, median / p99, worst of three seeds:
+
+| Client, primaries | The router claims | Delegated | Bound |
+|---|---|---|---|
+| East, west | 274 / 287 | 203 / 217 | 190 |
+| West, east | 178 / 198 | 107 / 124 | 94 |
+
+On real processes (`bench routing --shards 4 --reads-per-shard 0`), the first row was 391 / 541 without and 217 / 279 with delegation. Those are
+single runs on 32 vCPUs at load averages of 104 and 73, where local writes took 82 and 66 ms instead of 34, so they overstate the gain. A third run
+at a load of 141 gave 245 ms with delegation. Six alternating runs on a separate machine gave nothing, because each exceeded its timeout of 60 s.
+
+For a repeated account, the first payout now waits up to 500 ms for the account's other claims, and all leave in one message. The reply waits for the slowest item
+anyway. The alternative was to send each at once with the key of its predecessor, which needs a new rule on the primary.
+
+## The relay
+
+A relay wraps one message, and a gateway forwards it without state. To the protocol it is one more network path, which may lose, delay or
+duplicate, so no outcome rule changed. The path is part of the peer's name, and replies and pushed statuses return along it.
+
+Witnesses would be better placed, because a primary that commits reaches two by definition. But a relay can forge what it carries. A gateway already holds
+the bank credential, while a witness could not create a payout before. A gateway does gain the operators' requests, except a failover. Reads are not
+relayed: during a cut, up to half of 200,000 a second would pass through one event loop.
+
+`bench routing --scenario regions_cut --shards 4 --remote-fraction 0.5 --reads-per-shard 0`, one run at a load average of 70: no write failed or
+was repeated. The slowest took 1,221 ms, and the median was 178 ms both before and during the cut, because the path through central is 2 ms longer.
+
+## Held writes
+
+A candidate publishes its epoch, and routers send it their held writes at once. It queues them until its epoch has started. By reasoning, that takes one
+round trip between the router and the new primary out of a failover, which is 70 ms across the regions. It was not timed by itself. A candidate that fails
+delays writes to a healthy primary by at most 1 s. The cost is that those writes have an unknown outcome if the shard then stays down.
+
+## Refusing at once
+
+A router counts its own ticks of an outage, so that its own pause refuses nothing. With one of four shards down (`--scenario shard_down
+--payouts-per-shard 100`, one run at a load average of 99), the other payouts had a p99 of 5.6 s in the first 7 s, and 157 ms afterwards.
+
+The refusal rests on a status that can be 200 ms old, so a write just after a recovery can be refused. Over a dozen scripted tests met that: they wrote
+as soon as the fault was repaired, and had relied on the hold. Their client now repeats such a refusal for the same 10 s. Confirming each refusal with
+a new status query would remove the window, but delay the batch's other items by that query's timeout.
+
+Lists across shards still fail by default. A 200 with a list of missing shards would be read as complete by programs written for 0.3.0. The
+commands and the console ask for partial lists, and say what is missing.
+
+## Name resolution
+
+Replication connections to a new primary are opened after the failover, so they needed the name server at the worst moment. The JVM's
+`networkaddress.cache.stale.ttl` would keep old answers, but hides the failure, and knows only names that were already dialed. `HostResolver` looks up every
+peer in advance, and reports failures. Coordinators use the JVM's property too, because ZooKeeper looks up its peers itself; that part is untested.
