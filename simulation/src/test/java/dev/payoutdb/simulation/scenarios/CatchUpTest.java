@@ -101,6 +101,19 @@ class CatchUpTest extends Scenario {
     }
 
     @SeededTest
+    void readsAGapWithoutBodiesOnlyOnce(long seed) {
+        start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        List<String> keys = writeGap();
+        List<Packet> reads =
+                recordPackets(matchFrom(standby, MessageCase.CHUNK_READ).and(packet -> !isBodyRead(packet)));
+
+        awaitPromotionAfter(firstPrimary::cutPower);
+
+        assertThat(reads).hasSize(1);
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
     void readsNoWitnessWhileThePrimaryIsNotSuspected(long seed) {
         start(seed);
         List<Packet> reads = recordPackets(packet -> packet.hasKind(MessageCase.CHUNK_READ));
@@ -224,6 +237,28 @@ class CatchUpTest extends Scenario {
         cluster.runFor(3_000);
 
         awaitPromotionAfter(firstPrimary::destroy);
+
+        assertLedgerRecovered(List.of());
+    }
+
+    @SeededTest
+    void listsNothingThatALateReplyDeliversDuringTheCatchUp(long seed) {
+        start(seed, new ClusterConfig().set(Setting.FAILURE_TIMEOUT_MS, 12_000));
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        PacketFilter replies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY)
+                .and(packet -> packet.envelope().getFetchReply().getChunksList().stream()
+                        .anyMatch(chunk -> !chunk.getBodies().isEmpty())));
+        String key = writePayout();
+        awaitMatch(replies);
+        // The catch-up turns to its second source only after replication has passed it.
+        PacketFilter reads = network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.CHUNK_READ));
+        firstPrimary.cutPower();
+        awaitMatch(reads);
+
+        replies.remove();
+        awaitApplied(standby, key);
+        awaitPromotionAfter(() -> {});
 
         assertLedgerRecovered(List.of());
     }

@@ -58,7 +58,7 @@ final class GapCopy {
     void catchUp(CopyPlan catchUpPlan) {
         setPlan(catchUpPlan);
         if (continuesCommittedLog()) {
-            copiedPosition = log.findEndOfWholeChunks(log.getCommittedPosition(), findCommonPosition());
+            copiedPosition = findCommonPosition();
             syncReplayPoint();
             readNextSource();
         }
@@ -94,6 +94,7 @@ final class GapCopy {
     }
 
     private void readNextSource() {
+        copiedPosition = Math.max(copiedPosition, log.getCommittedPosition());
         if (copiedPosition >= plan.evidence().getEndPosition()) {
             onCopied.run();
             return;
