@@ -49,6 +49,11 @@ class SlowPrimaryTest extends DegradationScenario {
             case LONG_PAUSES -> firstPrimary.getLoop().pausePeriodically(600, 100);
         }
         awaitPrimary(eastReplica, 7_500);
+        Machine follower = getMachine("node-0-3");
+        runUntil(
+                "a follower knows the new primary",
+                () -> follower.getNode().getStatus().getPrimary().equals(eastReplica.getName()));
+        assertThat(getDegradation(follower).getFinding()).isEmpty();
         payThrough(Site.EAST);
         assertThat(getQuarantine().getNodesList())
                 .extracting(StoredQuarantine.Node::getName)

@@ -100,7 +100,7 @@ public final class DegradationDetector {
     }
 
     public Degradation getStatus() {
-        return status;
+        return state.epoch == host.getAnnouncement().getEpoch() ? status : Degradation.getDefaultInstance();
     }
 
     private void scheduleProbe(long intervalMs) {

@@ -18,6 +18,7 @@ public final class HealthMonitor implements Network.Receiver {
     private static final long PERIOD_MS = 2_000;
     private static final long SAMPLING_PERIOD_MS = 500;
     private static final long MIN_INTERVAL_MS = 200;
+    private static final long PROMOTION_WAIT_MS = 300;
 
     private final Environment environment;
     private final Router router;
@@ -62,14 +63,31 @@ public final class HealthMonitor implements Network.Receiver {
         busy = true;
         List<Consumer<Assessment>> callbacks = List.copyOf(waiters);
         waiters.clear();
-        Future<List<ShardView>> shards =
-                ShardView.readCurrent(router, 0, environment.getTopology().getShardCount());
+        Future<List<ShardView>> shards = ShardView.readCurrent(
+                        router, 0, environment.getTopology().getShardCount())
+                .compose(views ->
+                        Future.all(views.stream().map(this::awaitPromotion).toList()))
+                .map(all -> all.<ShardView>list());
         Future<List<ProcessView>> processes = poller.pollProcesses();
         // Vert.x would swallow an exception of its handler, and the assessments would end unnoticed.
         Future.all(shards, processes)
                 .onSuccess(_ -> environment
                         .loop()
                         .execute(() -> finishAssessment(shards.result(), processes.result(), callbacks)));
+    }
+
+    /** Reads a shard with a candidate again, so that an ordinary switchover is not reported as a missing primary. */
+    private Future<ShardView> awaitPromotion(ShardView view) {
+        if (view.confirmedStatus().isPresent() || !view.hasCandidate()) {
+            return Future.succeededFuture(view);
+        }
+        return Future.<List<ShardView>>future(promise -> environment
+                        .loop()
+                        .schedule(
+                                PROMOTION_WAIT_MS,
+                                () -> ShardView.readCurrent(router, view.shard(), view.shard() + 1)
+                                        .onComplete(promise)))
+                .map(List::getFirst);
     }
 
     private void finishAssessment(
