@@ -8,6 +8,7 @@ The gateway that got the refusal did that, from its memory. Two faults followed.
 - **Its loss left the refused payouts uncertain.** A throttled gateway stops pulling, so the others take over in turn, and the one in the
   primary's region soon holds refusals too. The [promise audit](promise-audit.md) lost that region, and 782 payouts needed an operator.
   Seeds 23384 and 99514 showed the same after an orderly stop, and the simulation had been taught to excuse it.
+  Seed 511158 at `1ccdbda` is one more: the lookups lagged or failed during the stop.
 - **The stop after a false refusal ended with the process,** and never reached the other gateways. A bank that refuses falsely, and whose
   lookups sometimes lag, could then be paid twice although the cluster had seen the evidence.
 

@@ -51,6 +51,20 @@ class RefusalTest extends Scenario {
     }
 
     @SeededTest
+    void paysARefusedPayoutWhoseGatewayStopsWhileLookupsFail(long seed) {
+        start(seed);
+        bank.overrideLookups(new ReadResult.Failed("timeout"));
+        String key = writeThrottledPayout(0);
+        Machine gateway = getMachine("gateway-central");
+
+        gateway.stopInOrder(gateway::destroy);
+        cluster.runFor(8_000);
+        bank.overrideLookups(null);
+
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
     void reportsARefusalFromTheFinalListOfAStoppedGateway(long seed) {
         start(seed);
         Machine gateway = getMachine("gateway-central");
