@@ -95,3 +95,15 @@ The rest of the profile is flat: hash lookups that miss the CPU's cache, and Pro
 - **Failure: the nearest witness answered the seal last,** because it was serving the gap. Its read was abandoned, and 87,000 positions came from central. That read now ends only after 250 ms of silence.
 - **A generation of rows was written in the middle of the gap,** because a state that is catching up is readable, and so looked ordinary. A gap of up to 200,000 positions now stays in memory until
   3 s after the copy. For a gap of 500,000 payouts that large generation only stalled the application for about a second, so larger gaps use ordinary ones. These changes were not timed by themselves.
+
+## A gap of 500,000
+
+`bench failover --shards 1 --gap 500000 --crash` ran twice on the same shared machine, at a load average near 70. Both runs kept every promise, and neither says what an idle machine takes.
+
+| Run | Total, s | Peak of a node, MiB |
+|---|---|---|
+| With `--preload` and a profiler, a heap of 320 MiB, and one large first generation | 20.8 | 704 |
+| Without those, with 500 reads a second and a heap of 256 MiB | 18.0 | 482 |
+
+In the first 12 s of the first run, the loop used 5.1 s of CPU time, the threads that read and write the store 4.4 s, the collector 3.0 s and the compiler 2.0 s. So the remaining limits are
+the loop, and then the one thread that sorts and writes each generation.
