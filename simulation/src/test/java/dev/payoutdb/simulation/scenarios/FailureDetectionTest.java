@@ -99,6 +99,20 @@ class FailureDetectionTest extends Scenario {
     }
 
     @SeededTest
+    void doesNotPreemptACandidateForItsPredecessorsSilence(long seed) {
+        start(seed);
+        PacketFilter seals = network.holdPackets(
+                packet -> packet.envelope().hasSeal() && !packet.destination().equals("witness-east"));
+        firstPrimary.cutPower();
+        awaitMatch(seals);
+        cluster.runFor(600);
+
+        awaitPromotionAfter(seals::remove);
+        assertNoPromotion();
+        assertThat(getModel().getEpoch()).isEqualTo(2);
+    }
+
+    @SeededTest
     void sealsOnlyForTheCandidateThatTookTheEpoch(long seed) {
         start(seed);
         List<Packet> seals =

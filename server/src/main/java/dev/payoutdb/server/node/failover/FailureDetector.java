@@ -20,6 +20,7 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -283,9 +284,15 @@ public final class FailureDetector {
         long rankDelayMs = getRank(holder.getNode()) * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
         long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) * getDampingFactor(statuses) + rankDelayMs;
         long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
+        Predicate<WitnessStatus> reportsDeath = status -> reportsExit(status, holder, rankDelayMs)
+                || status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs);
+        // A witness that a new candidate has yet to seal still reports the silence of that candidate's predecessor.
+        boolean isHolderHeard = statuses.stream()
+                .anyMatch(status ->
+                        status.getPromise().equals(holder) && status.getHeartbeatSeen() && !reportsDeath.test(status));
         long deadCount = statuses.stream()
-                .filter(status -> reportsExit(status, holder, rankDelayMs)
-                        || status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs))
+                .filter(status -> !isHolderHeard || status.getPromise().getEpoch() == holder.getEpoch())
+                .filter(reportsDeath)
                 .count();
         if (deadCount < 2) {
             survey.pollAtSilence(timeoutMs);
