@@ -12,6 +12,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -304,7 +305,7 @@ abstract class OperatorCases {
                 .at("/settings/failure_timeout_ms")
                 .asLong(Setting.FAILURE_TIMEOUT_MS.getDefaultValue());
         changeSettingInAllFiles("failure_timeout_ms", 600_000);
-        api.cluster.kill("node-1-0");
+        api.cluster.kill(Death.SILENT, "node-1-0");
         changeSettingInAllFiles("provider_request_bound_ms", 3_600_000);
 
         String path = "/v1/gap-ledgers/"
