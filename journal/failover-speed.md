@@ -334,3 +334,56 @@ The gateway computes its side from the stored receipts on each read. A digest st
 - **Wrong guess: hashing is free.** On the loop, the digests took 21 of 150 and 17 of 119 samples of the gap's application in two profiles. The loop now only collects references, and another thread hashes.
 - **Requested at the seal, the digests were 10 ms late,** because east's gateway is further away than central's witness. They are now requested when the candidacy starts.
 - **A lost region's gateway** used to cost its timeout of 700 ms. The listener knows which gateways got a batch, and the others get 150 ms from the request.
+
+## Cold code
+
+A standby has never run a primary's code. One failover loaded 257 classes and linked 317 lambdas. In a profile on the loaded machine, those took 23 and 17 samples of 4 ms on the loop.
+
+| Option | Verdict |
+|---|---|
+| Load and link the node's classes on a background thread (`ClassPreloader`) | Chosen. Class loading left the profile. It does not initialize them, which could deadlock with the loop. |
+| Serve the followers after the first commit has begun | Chosen. They were 23 of the 77 samples of one activation. |
+| An AOT cache | Not built. It would also link the lambdas, but needs a failover as a training run in every build. |
+
+Neither was timed alone. From activation to the appended result still takes 41 to 146 ms on the idle machine, and the commit that follows 104 to 130 ms instead of 60.
+
+## Evidence-only mode without speculation
+
+A catch-up stops at the first chunk without bodies, so the whole gap is applied after the seal. The first version took 4.85 s on an 8-vCPU machine, where 0.3.0 took 3.61 s (one run each).
+
+- **Wrong guess: the reconstruction is bound by CPU.** The loop was half idle. Each page of receipts needs the previous page's cursor, so the round trips added up. The read now begins when the epoch start is appended,
+  keeps up to 8 MiB, and parses one page ahead. Four pages may be uncommitted.
+- Each empty body search waited for all other commits, and now waits only for its own.
+- Followers' reports are held while the tail is applied, so the wait for sources counts from the seal.
+- Smaller generations made the gap spill, for 25 samples of one profile. A gap may now take five generations.
+- **Tried and reverted: searching all sources at once** after the first had nothing. Two replicas with the same bodies were then both read. One search for each site would have saved about 60 ms, by estimate.
+
+These were timed only together. Alternately on the idle machine, with the command of `docs/performance.md`, in ms:
+
+| | Detected | Gap applied and fenced | Signed off | Paying again |
+|---|---|---|---|---|
+| 5eb0dfb | | | | 3,151, 3,126, 3,068 |
+| 5d78b45 | 1,213, 1,220, 1,217 | 2,156, 2,132, 2,066 | 2,825, 2,738, 2,604 | 3,035, 2,949, 2,804 |
+
+The default timeout fell by 250 ms between the two, so at equal timeouts this mode would be about 70 ms slower than with speculation.
+
+## Results and remaining limits
+
+One run each on the idle machine, in ms. The two middle columns are from the node's `Recovered epoch` line. The default timeout is now 1,150 ms, so a silent death's floor is 1,462 ms.
+
+| Case | Commit | Detected | Candidacy to gap applied | From there to the result | Paying again |
+|---|---|---|---|---|---|
+| Crash | 6054449 | 89 | 566 | 81 | 920 |
+| Silent, 1,400 ms timeout, no preload | 6054449 | 1,474 | 270 | 173 | 2,131 |
+| Crash, no latency, no preload | 6054449 | 53 | 1,039 | 136 | 1,417 |
+| Crash, no latency | 5d78b45 | 53 | 526 | 41 | 709 |
+| Silent | 5d78b45 | 1,219 | 229 | 146 | 1,818 |
+| Its second death | 5d78b45 | 1,280 | 138 | 38 | 1,725 |
+| Silent, 400 ms timeout | 5d78b45 | 525 | 613 | 68 | 1,426 |
+| Silent, 500,000, no preload | 5d78b45 | 1,256 | 5,313 | 182 | 7,132 |
+
+- **A crash, the short timeout and the large gap are limited by applying the gap on one thread,** at about 10 µs a payout. In the profile of 500,000, of 792 samples in the application, outcomes took 184, packing finished rows 173,
+  new payouts 125, parsing 72 and freezing generations 69. No single item is large enough. Meeting those goals needs cheaper rows, or a sign-off before the gap is applied.
+- **A silent death is limited by cold code.** It is 356 ms above its floor, of which about 290 lie after the seal.
+- **A standby that has applied little is slower.** Without the preload, the same gap took twice as long in one run, probably because the compiler had not finished with that path.
+- **The second death came after 15.6 s, not 10,** because the benchmark first read the bank's 800,000 receipts. It now reads them after both deaths.
