@@ -179,7 +179,8 @@ public final class ChaosRun {
             if (!ledger.cause().equals("new_cluster") && faultsByLedgerId.putIfAbsent(ledger.id(), fault) == null) {
                 failoverCount += isFailover(ledger) ? 1 : 0;
                 log.accept("    %s %s %s".formatted(ledger.id(), ledger.cause(), ledger.counts()));
-                if (fault.getEffect() == Fault.Effect.NONE) {
+                // A return follows from an earlier fault, and starts as soon as this one's pin ends.
+                if (fault.getEffect() == Fault.Effect.NONE && !"preferred_site".equals(ledger.trigger())) {
                     addFinding("%s caused the promotion %s".formatted(fault, ledger.id()));
                 }
             }
