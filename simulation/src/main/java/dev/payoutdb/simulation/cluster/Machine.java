@@ -3,7 +3,9 @@ package dev.payoutdb.simulation.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.ClusterRecords;
+import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -31,6 +33,7 @@ import dev.payoutdb.storage.kv.SalvagingKeyValueStore;
 import dev.payoutdb.storage.log.JournalLogStore;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ public final class Machine {
     private final World world;
     private final ProcessSpec spec;
     private CompositeMeterRegistry metrics = new CompositeMeterRegistry();
+    private Conditions conditions = new Conditions();
     private final long maxBlockingNanos;
     private final StorageFaults storageFaults = new StorageFaults();
     private SimulatedDisk disk;
@@ -126,6 +130,10 @@ public final class Machine {
     /** Returns the registry of the running process. It records nothing until a test adds another to it. */
     public CompositeMeterRegistry getMetrics() {
         return metrics;
+    }
+
+    public List<String> listConditionCodes() {
+        return conditions.collect().stream().map(Condition::getCode).toList();
     }
 
     public Router getRouter() {
@@ -356,6 +364,7 @@ public final class Machine {
                 world.random().split(),
                 () -> ownTopology == null ? cluster.getTopology() : ownTopology,
                 metrics);
+        conditions = environment.conditions();
         switch (spec.kind()) {
             case NODE -> {
                 LogStore logStore = openObservedJournal();

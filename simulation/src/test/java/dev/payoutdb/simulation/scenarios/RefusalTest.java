@@ -101,11 +101,13 @@ class RefusalTest extends Scenario {
         start(seed, createConfig());
         awaitState(writeFalselyRefusedPayout(0), PayoutState.PAID);
         assertNotBatchedAgain(writeThrottledPayout(0), 5_000);
+        assertThat(firstPrimary.listConditionCodes()).contains("bank_processed_refused_request");
 
         cluster.reloadTopology(createConfig().set(Setting.REFUSAL_TRUST_VERSION, 2));
         cluster.runFor(3_000);
 
         awaitState(writeThrottledPayout(0), PayoutState.PAID);
+        assertThat(firstPrimary.listConditionCodes()).doesNotContain("bank_processed_refused_request");
     }
 
     @SeededTest
