@@ -44,7 +44,10 @@ record LatestIncident(String id, Set<String> unordered, List<GapLedger> ledgers)
 
     /** {@code allLedgers} must not be empty. */
     static LatestIncident find(List<GapLedger> allLedgers) {
-        List<GapLedger> ledgers = sortOldestFirst(allLedgers);
+        List<GapLedger> incidents = allLedgers.stream()
+                .filter(ledger -> !isRoutineSwitchover(ledger))
+                .toList();
+        List<GapLedger> ledgers = sortOldestFirst(incidents.isEmpty() ? allLedgers : incidents);
         Set<String> candidates = new LinkedHashSet<>();
         Set<String> superseded = new HashSet<>();
         Set<Integer> seenShards = new HashSet<>();
@@ -56,6 +59,14 @@ record LatestIncident(String id, Set<String> unordered, List<GapLedger> ledgers)
         String id = candidates.iterator().next();
         candidates.remove(id);
         return new LatestIncident(id, candidates, ledgers);
+    }
+
+    /** A return follows a failover's sign-off by itself, and its empty ledger must not hide that of the failover. */
+    private static boolean isRoutineSwitchover(GapLedger ledger) {
+        return ("preferred_site".equals(ledger.trigger()) || "shutdown".equals(ledger.trigger()))
+                && ledger.complete()
+                && ledger.totals().isEmpty()
+                && ledger.contradictionCount() == 0;
     }
 
     /** Returns the other incidents on which an operator who acts on {@code latest} may intend to act. */

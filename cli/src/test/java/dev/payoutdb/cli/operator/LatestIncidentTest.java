@@ -60,6 +60,29 @@ class LatestIncidentTest {
         assertThat(latest.listClockAlternatives(NOW)).containsExactly("incident-s1-e2");
     }
 
+    @Test
+    void skipsTheReturnThatFollowsAFailover() {
+        GapLedger returned = MAPPER.convertValue(
+                Map.of(
+                        "id",
+                        "s0-e3",
+                        "incident_id",
+                        "incident-s0-e3",
+                        "new_epoch",
+                        3,
+                        "trigger",
+                        "preferred_site",
+                        "complete",
+                        true,
+                        "totals",
+                        List.of()),
+                GapLedger.class);
+
+        assertThat(LatestIncident.find(List.of(createLedger(0, 2, -1, true), returned))
+                        .id())
+                .isEqualTo("incident-s0-e2");
+    }
+
     private static GapLedger createLedger(int shard, long epoch, int offsetMinutes, boolean signedOff) {
         String id = "s" + shard + "-e" + epoch;
         return MAPPER.convertValue(
