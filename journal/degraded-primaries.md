@@ -54,7 +54,7 @@ and the role moves if the cut lasts 10 s.
   region then waited two ranks. The primary now compares its followers' connectivity.
 - **Distance looked like slowness,** twice: a follower in west was never eligible, and a healthy primary in west could make a slow one in east
   look like general overload.
-- **`status` named the new primary as degraded** for one assessment, in 7 of the 20 moves on separate machines. A follower kept its finding
+- **`status` named the new primary as degraded** for one assessment, in 8 of the 20 moves on separate machines. A follower kept its finding
   until its next probe.
 - **A read penalty gained nothing.** One run showed a read p99 of 216 ms with a follower at a tenth of its CPU time, so routers were made to
   avoid a follower for 2 s after a late reply. In three faults each on a shared machine, the p99 was 53 to 58 ms without that, and 57 to 164 ms

@@ -141,9 +141,15 @@ public final class ChaosRun {
 
     private List<Shard> runEpisode(Fault fault, Injection injection, History history) {
         // An earlier failover's return must not count as the effect of a fault that may have none.
-        injection.setPrimariesPinned(fault.getEffect() == Fault.Effect.NONE);
+        boolean pinned = fault.getEffect() == Fault.Effect.NONE;
+        if (pinned) {
+            injection.setPrimariesPinned(true);
+        }
         if (!episodes.isEmpty()) {
             attributeLedgers(episodes.getLast().fault());
+        }
+        if (!pinned) {
+            injection.setPrimariesPinned(false);
         }
         long startMicros = history.getTimeMicros();
         try {
@@ -179,8 +185,7 @@ public final class ChaosRun {
             if (!ledger.cause().equals("new_cluster") && faultsByLedgerId.putIfAbsent(ledger.id(), fault) == null) {
                 failoverCount += isFailover(ledger) ? 1 : 0;
                 log.accept("    %s %s %s".formatted(ledger.id(), ledger.cause(), ledger.counts()));
-                // A return follows from an earlier fault, and starts as soon as this one's pin ends.
-                if (fault.getEffect() == Fault.Effect.NONE && !"preferred_site".equals(ledger.trigger())) {
+                if (fault.getEffect() == Fault.Effect.NONE) {
                     addFinding("%s caused the promotion %s".formatted(fault, ledger.id()));
                 }
             }
