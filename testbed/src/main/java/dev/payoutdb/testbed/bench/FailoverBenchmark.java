@@ -50,6 +50,9 @@ public record FailoverBenchmark(
     /** How long before the second death its gap begins to grow. */
     private static final Duration SECOND_GAP_DURATION = Duration.ofSeconds(4);
 
+    /** {@code shards} are as they were just before the death. */
+    private record PendingFailover(FailoverProbe probe, List<Shard> shards, long deathMicros) {}
+
     public FailoverBenchmark {
         checkArgument(gapSize >= 0, "gapSize must be >= 0, was %s", gapSize);
         checkArgument(
@@ -58,27 +61,30 @@ public record FailoverBenchmark(
 
     public BenchmarkReport run(Benchmark benchmark) throws IOException {
         return benchmark.measure(burst ? FAILOVER_TIMEOUT.multipliedBy(3) : GAP_TIMEOUT, (_, measurements) -> {
-            long deathMicros = measureFailover(benchmark, measurements, "", 0);
-            secondDeathDelay.ifPresent(delay -> {
+            PendingFailover first = causeFailover(benchmark, measurements, "", 0);
+            Optional<PendingFailover> second = secondDeathDelay.map(delay -> {
                 benchmark
                         .getGenerator()
-                        .sleepUntil(
-                                deathMicros + delay.minus(SECOND_GAP_DURATION).toNanos() / 1000);
-                long secondDeathMicros =
-                        measureFailover(benchmark, measurements, "second_", deathMicros + delay.toNanos() / 1000);
-                measurements.figures.put("between_deaths_ms", (secondDeathMicros - deathMicros) / 1e3);
+                        .sleepUntil(first.deathMicros()
+                                + delay.minus(SECOND_GAP_DURATION).toNanos() / 1000);
+                return causeFailover(benchmark, measurements, "second ", first.deathMicros() + delay.toNanos() / 1000);
+            });
+            History history = benchmark.getGenerator().getHistory();
+            addFigures(history, measurements, "", first);
+            second.ifPresent(failover -> {
+                addFigures(history, measurements, "second_", failover);
+                measurements.figures.put("between_deaths_ms", (failover.deathMicros() - first.deathMicros()) / 1e3);
             });
         });
     }
 
-    /** Fills the gaps, destroys their primaries no earlier than {@code notBeforeMicros}, and returns the time of that. */
-    private long measureFailover(
-            Benchmark benchmark, Benchmark.Measurements measurements, String namePrefix, long notBeforeMicros) {
+    /** Fills the gaps, destroys their primaries no earlier than {@code notBeforeMicros}, and waits for the sign-offs. */
+    private PendingFailover causeFailover(
+            Benchmark benchmark, Benchmark.Measurements measurements, String phasePrefix, long notBeforeMicros) {
         LocalCluster cluster = benchmark.getCluster();
         LoadGenerator generator = benchmark.getGenerator();
         ApiClient api = new ApiClient(generator.getEndpoints());
         ReplicationScope scope = region ? ReplicationScope.ALL : ReplicationScope.ofShard(0);
-        String phasePrefix = namePrefix.replace('_', ' ');
 
         measurements.beginPhase(phasePrefix + "gap grows");
         cluster.stallReplication(scope);
@@ -98,12 +104,18 @@ public record FailoverBenchmark(
         // The primary is dead, so this adds nothing to what the standby has. It lets replicas follow the new one.
         cluster.resumeReplication(scope);
 
-        List<FailoverTiming> timings = probe.awaitAll(FAILOVER_TIMEOUT);
+        probe.awaitLedgers(FAILOVER_TIMEOUT);
+        return new PendingFailover(probe, shards, deathMicros);
+    }
+
+    private void addFigures(
+            History history, Benchmark.Measurements measurements, String namePrefix, PendingFailover failover) {
+        List<FailoverTiming> timings = failover.probe().awaitAll(FAILOVER_TIMEOUT);
         measurements.failovers.addAll(timings);
         Map<String, Double> figures = computeFigures(timings);
-        figures.put("smallest_gap_at_death", (double) measureSmallestGap(generator.getHistory(), shards, deathMicros));
+        figures.put("smallest_gap_at_death", (double)
+                measureSmallestGap(history, failover.shards(), failover.deathMicros()));
         figures.forEach((name, value) -> measurements.figures.put(namePrefix + name, value));
-        return deathMicros;
     }
 
     private List<Shard> listAffectedShards(ApiClient api) {

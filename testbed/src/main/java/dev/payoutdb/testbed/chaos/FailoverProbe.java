@@ -40,6 +40,7 @@ public final class FailoverProbe {
     private final Load load;
     private final int firstNewIndex;
     private final long deathMicros;
+    private Map<Integer, Ledger> paidLedgers = Map.of();
 
     /** Must be called just before the primary of {@code shard} is killed. */
     public static FailoverProbe start(LoadGenerator generator, int shard) {
@@ -71,19 +72,26 @@ public final class FailoverProbe {
         return Collections.max(awaitAll(timeout), Comparator.comparingLong(FailoverTiming::getPayingAgainMs));
     }
 
-    /** Waits until each shard has signed off, sent every gap payout that it can, and paid a new payout. */
-    public List<FailoverTiming> awaitAll(Duration timeout) {
-        try {
-            Map<Integer, Ledger> ledgers = Polling.waitFor(
+    /** Waits for the ledgers alone, after which another failover may begin. Reading a large receipt log takes seconds. */
+    public void awaitLedgers(Duration timeout) {
+        if (paidLedgers.isEmpty()) {
+            paidLedgers = Polling.waitFor(
                     "signed-off ledgers without payable entries",
                     timeout,
                     Duration.ofMillis(250),
                     this::findPaidLedgers);
+        }
+    }
+
+    /** Waits until each shard has signed off, sent every gap payout that it can, and paid a new payout. */
+    public List<FailoverTiming> awaitAll(Duration timeout) {
+        try {
+            awaitLedgers(timeout);
             return Polling.waitFor(
                     "a receipt for a new payout on each shard",
                     timeout,
                     Duration.ofMillis(250),
-                    () -> readTimings(ledgers));
+                    () -> readTimings(paidLedgers));
         } finally {
             load.stop();
         }
