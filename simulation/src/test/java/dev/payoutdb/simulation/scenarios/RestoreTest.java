@@ -21,6 +21,7 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Session;
@@ -162,18 +163,35 @@ class RestoreTest extends ForcedScenario {
 
     @SeededTest
     void detectsOldDisksByAFollowerThatKeptItsOwn(long seed) {
+        restoreAllButOneReplica(seed);
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan(long seed) {
+        restoreAllButOneReplica(seed);
+        PacketFilter reports = network.dropPackets(matchFrom(eastReplica, MessageCase.FOLLOWER_REPORT));
+        List<Packet> scanPages =
+                recordPackets(packet -> packet.envelope().getReceiptPage().hasLogCursor());
+        runUntil("the receipt log is read", () -> !scanPages.isEmpty());
+        cluster.runFor(500);
+        reports.remove();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+    }
+
+    private void restoreAllButOneReplica(long seed) {
         start(seed);
         ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(eastReplica)));
         awaitPromotionAfter(cluster::healAll);
         awaitSignOff();
         writeUnsentPayout(createRequest());
         cluster.runFor(1_000);
-
         image.restoreDisks();
         cluster.healAll();
-
-        awaitRestoreEpochs();
-        confirmAndSignOff();
     }
 
     @SeededTest
