@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -63,6 +64,48 @@ class SwitchoverTest extends Scenario {
         offers.remove();
         assertNoPromotion();
         awaitReceipts(List.of(writePayout()));
+    }
+
+    @SeededTest
+    void doesNotPreemptAnotherCandidateThatHasSealedTheWitnesses(long seed) {
+        start(seed);
+        PacketFilter offers = network.holdPackets(matchTo(standby, MessageCase.SWITCHOVER_OFFER));
+        operator.switchOver(0, "");
+        awaitMatch(offers);
+        PacketFilter appends = network.holdPackets(matchFrom(eastReplica, MessageCase.WITNESS_APPEND));
+        operator.failOver(eastReplica);
+        awaitMatch(appends);
+        cluster.runFor(200);
+
+        offers.remove();
+        cluster.runFor(400);
+        awaitPromotionAfter(appends::remove);
+
+        assertNoPromotion();
+        assertThat(cluster.getPrimary(0)).isSameAs(eastReplica);
+    }
+
+    @SeededTest
+    void recordsAFailoverIfItDeposesAPrimaryThatMadeNoOffer(long seed) {
+        start(seed);
+        PacketFilter offers = network.holdPackets(matchTo(standby, MessageCase.SWITCHOVER_OFFER));
+        operator.switchOver(0, "");
+        awaitMatch(offers);
+        PacketFilter seals = network.holdPackets(packet -> packet.hasKind(MessageCase.SEAL));
+        operator.failOver(eastReplica);
+        awaitMatch(seals);
+        cluster.runFor(500);
+        PacketFilter epochRequests = network.holdPackets(matchFrom(standby, MessageCase.COORDINATOR_REQUEST)
+                .and(packet -> packet.envelope().getCoordinatorRequest().hasTakeEpoch()));
+        offers.remove();
+        awaitMatch(epochRequests);
+        awaitPromotionAfter(seals::remove);
+        String key = writePayout();
+
+        awaitPromotionAfter(epochRequests::remove);
+
+        assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.OPERATOR_FAILOVER);
+        assertThat(getNewestLedger().getKeys()).containsExactly(key);
     }
 
     @SeededTest

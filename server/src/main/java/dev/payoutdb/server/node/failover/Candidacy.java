@@ -10,6 +10,8 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.LogSummaryQuery;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.Seal;
 import dev.payoutdb.core.proto.SealTarget;
@@ -47,6 +49,7 @@ public final class Candidacy {
      * @param shardRecord the record to store at the coordinator
      * @param oldWitnessGroup the group to seal, which only a forced failover changes
      * @param oldForcedEpoch the newest forced epoch before this candidacy
+     * @param offeredEpoch in a switchover, the epoch whose primary offered its role
      * @param epochStart the epoch start, so far without its replay position
      * @param survey the latest statuses of the witnesses, by name
      */
@@ -54,6 +57,7 @@ public final class Candidacy {
             ShardRecord shardRecord,
             String oldWitnessGroup,
             long oldForcedEpoch,
+            long offeredEpoch,
             EpochStart epochStart,
             Map<String, WitnessStatus> survey) {}
 
@@ -283,6 +287,13 @@ public final class Candidacy {
         epochStart
                 .setReplayPosition(Math.min(context.getReplayPoint().getPosition(), wholeThroughPosition))
                 .setWholeThroughPosition(wholeThroughPosition);
+        if (epochStart.getCause() == PromotionCause.SWITCHOVER && log.getEnd().getEpoch() > inputs.offeredEpoch()) {
+            // This candidacy has deposed a later primary, which made no offer and did not stop its writes.
+            epochStart.setCause(
+                    epochStart.getTrigger() == PromotionTrigger.OPERATOR_REQUEST
+                            ? PromotionCause.OPERATOR_FAILOVER
+                            : PromotionCause.AUTOMATIC_FAILOVER);
+        }
     }
 
     /** An earlier epoch start names the committed chunks that lack their bodies, unless a forced failover has lost it. */

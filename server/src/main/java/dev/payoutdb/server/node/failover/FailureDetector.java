@@ -161,9 +161,20 @@ public final class FailureDetector {
         if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
+        if (hasLiveCandidate(statuses, host.getKnownEpoch())) {
+            return Optional.of("another node's candidacy is in progress");
+        }
         return survey.hasCurrentRecord()
                 ? preconditions.findBlocker(PromotionPlan.createAutomatic(PromotionCause.SWITCHOVER), statuses)
                 : Optional.of("it reaches no coordinator that has a quorum");
+    }
+
+    /** Returns whether a witness has promised an epoch after {@code epoch} to another node, and still hears from it. */
+    private boolean hasLiveCandidate(List<WitnessStatus> statuses, long epoch) {
+        return statuses.stream()
+                .anyMatch(status -> status.getPromise().getEpoch() > epoch
+                        && !status.getPromise().getNode().equals(context.getName())
+                        && status.getSilenceMs() < context.getSetting(Setting.FAILURE_TIMEOUT_MS));
     }
 
     private boolean isPreparing() {
@@ -207,6 +218,9 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
+        if (plan != null && plan.cause() == PromotionCause.SWITCHOVER && hasLiveCandidate(statuses, requestedEpoch)) {
+            plan = null;
+        }
         boolean mayStartCandidacy = isPrimarySuspected() && context.getMonotonicMs() >= notBeforeMs;
         if (plan == null && mayStartCandidacy && restores.isBackupDue(statuses)) {
             plan = PromotionPlan.createAutomatic(PromotionCause.FORCED_FAILOVER);
@@ -381,6 +395,7 @@ public final class FailureDetector {
                 record,
                 previous.getWitnessGroup(),
                 survey.getForcedEpoch(),
+                plan.cause() == PromotionCause.SWITCHOVER ? requestedEpoch : 0,
                 restores.addRestore(start.build(), plan),
                 survey.getStatusesByWitness());
     }
