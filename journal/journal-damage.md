@@ -48,3 +48,11 @@ still stops if the chunk is committed, because it has reported that position.
 
 A tail that was replaced by zeros is an old disk. Damage inside the last write before a crash is a torn write. A scripted test showed that an idle
 process could keep such a write for any time, so a journal now adds an empty write after 150 ms without one. Archive files are not verified.
+
+## A lost replacement
+
+The random simulation found damage that left no damaged chunk. A standby had stored a gap without its bodies, replaced it with the whole chunks, and committed it. The damage took only the
+replacements, so the journal showed the earlier version as intact and committed. The node applied it, and never served a read again, because no epoch start listed those payouts.
+
+Treating every chunk without bodies as damaged would discard a whole evidence-only witness, and the gaps that a node rightly has without bodies. So a node whose journal had unreadable entries
+marks only the committed ones that no epoch start lists. The ordinary repair then fetches them.

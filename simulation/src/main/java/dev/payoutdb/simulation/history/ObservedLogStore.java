@@ -166,6 +166,11 @@ final class ObservedLogStore implements LogStore {
         }
 
         @Override
+        public void invalidateBodilessChunks(long afterPosition, long endPosition) {
+            log.invalidateBodilessChunks(afterPosition, endPosition);
+        }
+
+        @Override
         public void markCommitted(long position) {
             if (isNode && position > log.getBase().getPosition()) {
                 monitor.recordCommit(disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));

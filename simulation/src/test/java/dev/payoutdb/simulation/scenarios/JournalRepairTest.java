@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -159,6 +160,35 @@ class JournalRepairTest extends Scenario {
 
         assertThat(standby.getNode().getState().getPayout(keys.getFirst()).getBody())
                 .isNotEqualTo(ByteString.EMPTY);
+    }
+
+    @ParameterizedTest(name = "isStateDurable={0}")
+    @ValueSource(booleans = {false, true})
+    void repairsACommittedChunkWhoseReplacementWithBodiesIsUnreadable(boolean isStateDurable) {
+        ClusterConfig config = isStateDurable
+                ? new ClusterConfig().set(Setting.STATE_GENERATION_BYTES, 1).set(Setting.STATE_FLUSH_POSITIONS, 1)
+                : createUnwrittenState();
+        start(1, config.set(Setting.REMOTE_BODIES_ENABLED, 0));
+        String key = writeUnsentGap(1).getFirst();
+
+        // A wrong suspicion stores the chunk without its bodies, and replication then replaces it.
+        List<Packet> pages = recordPackets(matchTo(standby, MessageCase.CHUNK_PAGE));
+        PacketFilter isolation = isolate(firstPrimary);
+        runUntil("the standby copies the gap", () -> !pages.isEmpty());
+        isolation.remove();
+        cluster.runFor(500);
+        stall.remove();
+        cluster.runFor(3_000);
+        assertThat(pages.getFirst().envelope().getChunkPage().getChunksList()).anyMatch(LogChunk::getBodiesMissing);
+
+        standby.cutPower();
+        standby.damageJournal(disk -> disk.flipBitIn(getChunk(key).getBodies()));
+        standby.start();
+        cluster.runFor(3_000);
+
+        assertThat(countPath("node.chunk-repaired")).isEqualTo(1);
+        assertThat(standby.getNode().getState().isReadable()).isTrue();
+        assertThat(standby.getNode().getState().getPayout(key).getBody()).isNotEqualTo(ByteString.EMPTY);
     }
 
     @ParameterizedTest(name = "returnsAsFollower={0}")

@@ -44,6 +44,7 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
     private long committedPosition;
     private ByteString metadata;
     private boolean inexact;
+    private boolean hasSkippedEntries;
     private long checkpointedDamageCount;
     private long checkpointAddress = -1;
     private long checkpointCopyAddress = Long.MAX_VALUE;
@@ -118,6 +119,27 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
     @Override
     public boolean mayHaveLostChanges() {
         return inexact;
+    }
+
+    /** Records that the replay skipped unreadable entries, also if a later checkpoint has made it exact. */
+    void recordSkippedEntries() {
+        hasSkippedEntries = true;
+    }
+
+    @Override
+    public void invalidateBodilessChunks(long afterPosition, long endPosition) {
+        if (!hasSkippedEntries) {
+            return;
+        }
+        long position = findEndOfWholeChunks(afterPosition, endPosition);
+        while (position < endPosition) {
+            ChunkRun run = index.getRun(index.findRun(position + 1));
+            long lastPosition = Math.min(run.lastPosition(), endPosition);
+            if (!run.isDamaged()) {
+                index.putRun(ChunkRun.createDamaged(run.epoch(), position + 1, lastPosition));
+            }
+            position = findEndOfWholeChunks(lastPosition, endPosition);
+        }
     }
 
     @Override

@@ -44,6 +44,12 @@ public interface ShardLog {
      */
     boolean mayHaveLostChanges();
 
+    /**
+     * If the journal had unreadable entries at its open, marks the chunks without bodies in {@code (afterPosition, endPosition]} as damaged.
+     * Those entries may have been their replacements.
+     */
+    void invalidateBodilessChunks(long afterPosition, long endPosition);
+
     /** Appends {@code chunk}, which must start at the end position + 1 and must not lower the epoch. */
     void append(LogChunk chunk);
 

@@ -29,6 +29,7 @@ final class ShardReplay {
     private long committedPosition;
     private ByteString metadata;
     private boolean inexact;
+    private boolean hasSkippedEntries;
     private boolean hasUnknownEpochs;
 
     /** The records after this position are not known to continue those up to it, because a truncation may be lost. */
@@ -52,6 +53,7 @@ final class ShardReplay {
 
     /** Notes that entries are missing at this point. */
     void skipEntries() {
+        hasSkippedEntries = true;
         inexact = true;
     }
 
@@ -108,7 +110,12 @@ final class ShardReplay {
         }
         ShardCheckpoint checkpoint = new ShardCheckpoint(
                 shard, index.getBase(), index.getEnd(), Math.min(committedPosition, index.getEndPosition()), metadata);
-        return new JournalShardLog(context, checkpoint, index, inexact || index.getEndPosition() < endPosition);
+        JournalShardLog log =
+                new JournalShardLog(context, checkpoint, index, inexact || index.getEndPosition() < endPosition);
+        if (hasSkippedEntries) {
+            log.recordSkippedEntries();
+        }
+        return log;
     }
 
     private void appendChunk(ChunkRun chunk, long mergeAddress) {

@@ -70,6 +70,7 @@ public final class NodeLogRepair {
     /** Runs {@code startNode} once no unapplied chunk is damaged. Until then, the node only serves its verified chunks. */
     public void start(Runnable startNode) {
         this.startNode = startNode;
+        LostReplacements.markAsDamaged(log, context.getState());
         if (findUnappliedDamage().isPresent()) {
             context.environment().network().setReceiver(this::receiveEnvelope);
         }
