@@ -137,6 +137,8 @@ final class RocksStoreFiles implements StoreFiles {
     @Override
     public void stageRowsOfPartialCopy() {
         store.runOnOtherFiles("copy files into", _ -> {
+            // The copy may have been staged or discarded since its last page.
+            Directories.createPrivateDirectory(directories.getCopyPath());
             for (Path file : MoreFiles.listFiles(directories.getCopyPath()).stream()
                     .sorted()
                     .toList()) {

@@ -91,6 +91,18 @@ class StoreFilesTest {
     }
 
     @Test
+    void stagesNoRowsOfACopyThatWasDiscarded() {
+        try (KeyValueStore target = openStore("target")) {
+            assertThat(target.getFiles().beginCopy(List.of())).isEmpty();
+            target.discardStaged();
+
+            target.getFiles().stageRowsOfPartialCopy();
+
+            assertThat(target.scanStaged(new byte[0], Integer.MAX_VALUE)).isEmpty();
+        }
+    }
+
+    @Test
     void refusesAFileNameOutsideTheCopy() {
         try (KeyValueStore target = openStore("target")) {
             StoreFile file =
