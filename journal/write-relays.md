@@ -34,7 +34,7 @@ Four rules were needed. The first three have mutations that `WriteRouteTest` cat
 | The write names the epoch of its claim | The client is told of a conflict, a forced failover loses the rival's claim, and a late copy of the write commits. |
 | After a failed claim, the account's later writes in that message fail too | They overtake it. |
 | A key that a batch repeats is not delegated | Its second item can win the claim. |
-| A conflict from an epoch before the delegated one has an unknown outcome | The same as the first, when the write was sent to a forced candidate. |
+| A conflict from an epoch before the delegated one is answered with `shard_unavailable` and an unknown outcome | The same as the first, when the write was sent to a forced candidate. |
 
 ## Results
 

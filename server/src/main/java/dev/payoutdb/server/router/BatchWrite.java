@@ -168,13 +168,20 @@ final class BatchWrite {
         return requestToken.getPoints(shard);
     }
 
-    /** A forced failover can lose the claim that won in {@code epoch}, so a claim that was delegated to a later one may succeed. */
+    /**
+     * A conflict tells the client that no attempt is committed. A forced failover can lose the claim that won in {@code epoch}, so a claim
+     * that was delegated to a later one may still succeed. That write is refused instead, and its retry gets the verdict.
+     */
     void receiveClaimConflict(PendingWrite write, long epoch) {
-        if (write.needsClaim()) {
-            RouterError conflict = createConflict("account_id");
-            finishWrite(
-                    write,
-                    new Result.Failure<>(write.delegatedClaimEpoch > epoch ? conflict.withUnknownOutcome() : conflict));
+        if (!write.needsClaim()) {
+            return;
+        }
+        if (write.delegatedClaimEpoch > epoch) {
+            String message =
+                    "The primary of shard %d is changing. Send the same request again.".formatted(write.claimShard);
+            finishWrite(write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, message));
+        } else {
+            finishWrite(write, new Result.Failure<>(createConflict("account_id")));
         }
     }
 

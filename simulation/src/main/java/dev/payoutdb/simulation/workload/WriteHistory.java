@@ -96,6 +96,12 @@ public final class WriteHistory {
         String key = attempt.request.getIdempotencyKey();
         attempt.reportedNotCommitted = !error.outcomeUnknown();
         if (error.code() == ErrorCode.IDEMPOTENCY_CONFLICT) {
+            // The SDK takes a conflict as proof that no attempt is committed.
+            verify(
+                    !error.outcomeUnknown(),
+                    "conflict-without-verdict",
+                    "key=%s conflicts with an unknown outcome",
+                    key);
             verify(
                     getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request))
                             || bank.isForeign(key),
