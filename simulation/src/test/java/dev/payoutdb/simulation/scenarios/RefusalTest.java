@@ -59,6 +59,8 @@ class RefusalTest extends Scenario {
 
         gateway.stopInOrder(gateway::destroy);
         cluster.runFor(8_000);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.UNCERTAIN);
+
         bank.overrideLookups(null);
 
         awaitState(key, PayoutState.PAID);
