@@ -14,6 +14,12 @@ public interface Network {
     /** The largest serialized envelope. */
     int MAX_MESSAGE_BYTES = 32 << 20;
 
+    /** Returns {@code peer} without its loop index. */
+    static String getProcessName(String peer) {
+        int separatorIndex = peer.indexOf('#');
+        return separatorIndex < 0 ? peer : peer.substring(0, separatorIndex);
+    }
+
     /** Queues {@code envelope} without blocking. It is dropped if the peer is unreachable or its queue is full. */
     void send(String peer, Envelope envelope);
 

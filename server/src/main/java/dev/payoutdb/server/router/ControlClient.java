@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.AdminRequests;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
@@ -13,6 +14,7 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,11 +118,15 @@ final class ControlClient {
                     scheduleAttempt(PRIMARY_RETRY_MS);
                     return;
                 }
+                if (RelayNetwork.isRelayed(path) && !AdminRequests.mayRelay(request)) {
+                    finish(new Result.Failure<>(createRelayRefusal(shard, outcomeUnknown)));
+                    return;
+                }
                 send(path, Envelope.newBuilder().setAdminRequest(request));
-                if (isListing(request) || request.hasPayRun()) {
+                if (AdminRequests.isListing(request) || request.hasPayRun()) {
                     scheduleAttempt(LISTING_RESEND_MS);
                 }
-                outcomeUnknown = !isListing(request);
+                outcomeUnknown = !AdminRequests.isListing(request);
             }
 
             @Override
@@ -147,11 +153,18 @@ final class ControlClient {
         }.start("the primary of shard " + shard, timeoutMs);
     }
 
+    private RouterError createRelayRefusal(int shard, boolean outcomeUnknown) {
+        String message =
+                "This router reaches the primary of shard %d only through a gateway, which does not relay this request. Send it to another router."
+                        .formatted(shard);
+        return RouterError.createRefusal(ErrorCode.SHARD_UNAVAILABLE, message, outcomeUnknown, environment.random());
+    }
+
     void sendToNode(String nodeName, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
         new Call<AdminReply>(environment.getTopology().getProcess(nodeName).shard(), callback) {
             @Override
             void sendAttempt() {
-                outcomeUnknown = !isListing(request);
+                outcomeUnknown = !AdminRequests.isListing(request);
                 send(nodeName, Envelope.newBuilder().setAdminRequest(request));
             }
 
@@ -213,16 +226,5 @@ final class ControlClient {
                 finish(new Result.Success<>(reply.getCoordinatorReply()));
             }
         }.start("any coordinator", timeoutMs);
-    }
-
-    private static boolean isListing(AdminRequest request) {
-        return request.hasListLedgers()
-                || request.hasListUnexplainedReceipts()
-                || request.hasListPayouts()
-                || request.hasListActions()
-                || request.hasListChanges()
-                || (request.hasPayRun()
-                        && !request.getPayRun().hasCancel()
-                        && !request.getPayRun().hasUpdateManifest());
     }
 }

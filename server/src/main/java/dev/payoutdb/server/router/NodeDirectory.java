@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.StatusQuery;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
@@ -99,9 +100,7 @@ final class NodeDirectory {
 
     /** Returns this router's site, or empty if the topology does not list the router. */
     String getOwnSite() {
-        String name = environment.processName();
-        int loopSuffixIndex = name.indexOf('#');
-        return topology.findProcess(loopSuffixIndex < 0 ? name : name.substring(0, loopSuffixIndex))
+        return topology.findProcess(Network.getProcessName(environment.processName()))
                 .map(ProcessSpec::site)
                 .orElse("");
     }

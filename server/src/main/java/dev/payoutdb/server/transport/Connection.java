@@ -92,7 +92,7 @@ final class Connection {
     }
 
     private void authenticatePeer(SslHandler tls, String peer, Lane lane) throws SSLPeerUnverifiedException {
-        X500Principal expected = ProcessSubject.create(network.getTopology(), Preamble.getProcessName(peer));
+        X500Principal expected = ProcessSubject.create(network.getTopology(), Network.getProcessName(peer));
         X509Certificate certificate = TlsIdentity.getPeerCertificate(tls);
         X500Principal actual = certificate.getSubjectX500Principal();
         if (!expected.equals(actual)) {

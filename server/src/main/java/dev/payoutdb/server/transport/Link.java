@@ -2,6 +2,7 @@ package dev.payoutdb.server.transport;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.transport.TransportMetrics.CloseReason;
 import dev.payoutdb.server.transport.TransportMetrics.DropReason;
 import java.util.ArrayDeque;
@@ -56,7 +57,7 @@ final class Link {
     Link(NettyNetwork network, String peer, Lane lane) {
         this.network = network;
         this.peer = peer;
-        this.processName = Preamble.getProcessName(peer);
+        this.processName = Network.getProcessName(peer);
         this.lane = lane;
         this.redialer = new StallRedialer(network, this);
         this.lastFailureAtMs = network.getLoop().monotonicMillis();

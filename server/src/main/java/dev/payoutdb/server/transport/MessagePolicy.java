@@ -3,10 +3,12 @@ package dev.payoutdb.server.transport;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.payoutdb.core.AdminRequests;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Relay;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
@@ -160,7 +162,7 @@ public final class MessagePolicy {
     /** One end of each hop is a gateway, and the content must be allowed between the router and the node at the path's ends. */
     private static boolean isRelayAuthorized(Topology topology, ProcessSpec sender, ProcessSpec receiver, Relay relay) {
         ProcessSpec peer =
-                topology.findProcess(Preamble.getProcessName(relay.getPeer())).orElse(null);
+                topology.findProcess(Network.getProcessName(relay.getPeer())).orElse(null);
         boolean isFromGateway = sender.kind() == ProcessKind.GATEWAY;
         if (peer == null || isFromGateway == (receiver.kind() == ProcessKind.GATEWAY)) {
             return false;
@@ -169,7 +171,7 @@ public final class MessagePolicy {
         ProcessSpec destination = isFromGateway ? receiver : peer;
         Envelope content = relay.getEnvelope();
         return RELAYED_TYPES.contains(content.getMessageCase())
-                && !content.getAdminRequest().hasFailover()
+                && (!content.hasAdminRequest() || AdminRequests.mayRelay(content.getAdminRequest()))
                 && (source.kind() == ProcessKind.ROUTER || destination.kind() == ProcessKind.ROUTER)
                 && isAuthorized(topology, source, destination, content);
     }

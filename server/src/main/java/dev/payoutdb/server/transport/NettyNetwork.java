@@ -87,7 +87,7 @@ public final class NettyNetwork implements Network {
             TlsIdentity identity,
             MeterRegistry registry) {
         this.peerName = peerName;
-        this.processName = Preamble.getProcessName(peerName);
+        this.processName = Network.getProcessName(peerName);
         this.loop = loop;
         this.topologySource = topologySource;
         this.identity = identity;
@@ -246,7 +246,7 @@ public final class NettyNetwork implements Network {
     }
 
     boolean isExpected(Preamble preamble) {
-        String sourceName = Preamble.getProcessName(preamble.sourcePeer());
+        String sourceName = Network.getProcessName(preamble.sourcePeer());
         return preamble.destination().equals(processName)
                 && getTopology()
                         .findProcess(sourceName)

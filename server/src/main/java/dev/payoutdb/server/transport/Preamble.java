@@ -28,12 +28,6 @@ record Preamble(String sourcePeer, String destination, Lane lane) {
                 : Optional.empty();
     }
 
-    /** Returns {@code peer} without its loop index. */
-    static String getProcessName(String peer) {
-        int separatorIndex = peer.indexOf('#');
-        return separatorIndex < 0 ? peer : peer.substring(0, separatorIndex);
-    }
-
     byte[] encode() {
         return ("PAYOUTDB/2 " + sourcePeer + " " + destination + " " + lane.getWireName() + "\n")
                 .getBytes(StandardCharsets.US_ASCII);

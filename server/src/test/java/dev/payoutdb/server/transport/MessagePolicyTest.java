@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
@@ -92,6 +94,31 @@ class MessagePolicyTest {
         Relay.Builder relay = Relay.newBuilder().setPeer(peer).setEnvelope(createEnvelope(field, 1));
 
         assertThat(listSenders(Envelope.newBuilder().setRelay(relay).build(), receiver))
+                .isEqualTo(expectedSenders);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            list_changes {}                                                        | gateway
+            pay_run { cancel {} }                                                  | gateway
+            act { actions { cancel_idempotency_key: "k" } }                        | gateway
+            act { actions { set_outbox_paused: true } }                            | gateway
+            act { actions { set_outbox_paused: false } }                           | ''
+            act { actions { sign_off_ledger_epoch: 2 } }                           | ''
+            act { actions { confirm_fence_ledger_epoch: 2 } }                      | ''
+            act { actions { cancel_idempotency_key: "k" } actions { resolve {} } } | ''
+            switchover {}                                                          | ''
+            failover {}                                                            | ''
+            """)
+    void relaysNoDecisionOfAnOperatorThatCanReleaseAPayment(String request, String expectedSenders)
+            throws TextFormat.ParseException {
+        Relay.Builder relay = Relay.newBuilder()
+                .setPeer("router#3")
+                .setEnvelope(Envelope.newBuilder()
+                        .setShard(1)
+                        .setAdminRequest(TextFormat.parse(request, AdminRequest.class)));
+
+        assertThat(listSenders(Envelope.newBuilder().setRelay(relay).build(), "node-1-0"))
                 .isEqualTo(expectedSenders);
     }
 

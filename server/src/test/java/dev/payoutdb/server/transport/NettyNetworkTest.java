@@ -419,7 +419,7 @@ class NettyNetworkTest {
     }
 
     private TestPeer startPeer(String peerName) {
-        return startPeer(topology, peerName, locateSecrets(Preamble.getProcessName(peerName)));
+        return startPeer(topology, peerName, locateSecrets(Network.getProcessName(peerName)));
     }
 
     private TestPeer startPeer(TopologyFile file, String peerName, ProcessSecrets secrets) {

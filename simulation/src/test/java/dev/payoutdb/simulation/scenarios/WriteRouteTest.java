@@ -2,8 +2,13 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
@@ -125,6 +130,25 @@ class WriteRouteTest extends ForcedScenario {
     }
 
     @SeededTest
+    void reportsNoConflictWhileACopyOfTheWriteMayGetItsClaimFromALaterEpoch(long seed) {
+        startWithShards(seed, 2);
+        PayoutRequest rival = clients.createRequest(1, 1);
+        write(createSession(), rival);
+        PacketFilter election = network.dropPackets(
+                packet -> packet.envelope().getCoordinatorRequest().hasTakeEpoch());
+        operator.failOver(getMachine("node-1-2"));
+        awaitMatch(election);
+        cluster.runFor(100);
+        PayoutRequest request = moveToShard(rival, 0);
+
+        RouterError error = getError(writeBatch(Site.WEST, request).getFirst());
+
+        assertThat(error.code()).isEqualTo(ErrorCode.SHARD_UNAVAILABLE);
+        assertThat(error.outcomeUnknown()).isTrue();
+        assertError(writeBatch(Site.WEST, request).getFirst(), ErrorCode.IDEMPOTENCY_CONFLICT);
+    }
+
+    @SeededTest
     void acknowledgesEveryWriteWhileTheRegionsAreCutApart(long seed) {
         startWithPrimariesInBothRegions(seed);
         network.dropPackets(
@@ -162,6 +186,28 @@ class WriteRouteTest extends ForcedScenario {
         relayedWrites.clear();
         assertCommittedInOrder(writeBatch(Site.EAST, createRequest()));
         assertThat(relayedWrites).isEmpty();
+    }
+
+    @SeededTest
+    void relaysACancellationButNoOtherDecisionOfAnOperator(long seed) {
+        start(seed);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        Machine router = getMachine("router-west");
+        network.dropPackets(SimulatedCluster.matchPartition(List.of(router), cluster.getMachines(Site.EAST)));
+        cluster.runFor(2_000);
+
+        assertThat(sendAction(router, OperatorAction.newBuilder().setCancelIdempotencyKey(key)))
+                .isInstanceOf(Result.Success.class);
+        RouterError error =
+                getError(sendAction(router, OperatorAction.newBuilder().setSetPrimaryPinned(true)));
+
+        assertThat(error.outcomeUnknown()).isFalse();
+        assertThat(error.message()).contains("another router");
+        StoredPayout payout = firstPrimary.getNode().getState().getPayout(key);
+        assertThat(payout.getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(firstPrimary.getNode().getState().getHeader().hasPinnedBy()).isFalse();
     }
 
     @SeededTest
@@ -242,6 +288,15 @@ class WriteRouteTest extends ForcedScenario {
         cluster.runFor(1_000);
     }
 
+    private Result<AdminReply> sendAction(Machine router, OperatorAction.Builder action) {
+        action.getAttributionBuilder().setActor("operator").setReason("test");
+        AdminRequest request = AdminRequest.newBuilder()
+                .setAct(OperatorActionList.newBuilder().addActions(action))
+                .build();
+        return awaitResult(onResult ->
+                router.getLoop().runTask(() -> router.getRouter().sendToPrimary(0, request, 1_000, onResult)));
+    }
+
     private PayoutRequest createForAccount(PayoutRequest sibling, int claimShard) {
         return clients.createRequest(0, claimShard).toBuilder()
                 .setAccountId(sibling.getAccountId())
@@ -271,8 +326,8 @@ class WriteRouteTest extends ForcedScenario {
                 .isSorted();
     }
 
-    private static RouterError getError(Result<WrittenPayout> result) {
+    private static RouterError getError(Result<?> result) {
         assertThat(result).isInstanceOf(Result.Failure.class);
-        return ((Result.Failure<WrittenPayout>) result).error();
+        return ((Result.Failure<?>) result).error();
     }
 }

@@ -20,10 +20,6 @@ public record PromotionPlan(
         return new PromotionPlan(cause, PromotionTrigger.NO_TRIGGER, Attribution.getDefaultInstance(), "");
     }
 
-    public PromotionPlan withTrigger(PromotionTrigger newTrigger, Attribution newAttribution) {
-        return new PromotionPlan(cause, newTrigger, newAttribution, witnessGroup);
-    }
-
     boolean isForced() {
         return cause == PromotionCause.FORCED_FAILOVER;
     }

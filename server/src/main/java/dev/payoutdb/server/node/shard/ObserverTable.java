@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.shard;
 
 import dev.payoutdb.core.proto.ReachabilityReport;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.protocol.StatusPolls;
@@ -25,10 +26,9 @@ public final class ObserverTable {
     }
 
     public void recordReport(String peer, ReachabilityReport report) {
-        int loopSuffixIndex = peer.indexOf('#');
         environment
                 .getTopology()
-                .findProcess(loopSuffixIndex < 0 ? peer : peer.substring(0, loopSuffixIndex))
+                .findProcess(Network.getProcessName(peer))
                 .ifPresent(observer -> entries.put(peer, createEntry(observer, report, entries.get(peer))));
     }
 
