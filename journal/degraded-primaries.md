@@ -37,6 +37,7 @@ most of the reaction time. The rest is the heartbeat window, a probe interval, a
 |---|---|
 | 6 fast heartbeats of 10 | It promoted in the existing test of repeated 999 ms pauses with 500 ms between them, in all 3 seeds. 4 of 10 does not. |
 | A hot shard is one with over 5,000 records a second | A bulk load of 8 KiB payouts on one shard, at a load average of 70, was failed over. Bytes now count too. |
+| The last second's rate shows whether a shard is hot | The same bulk load, at a load average near 170, was failed over twice, which stopped writes for 6 s and 21 s. Its mean rate was over the limit, so it must have had several quiet seconds in succession. The peak of the last 30 s now counts. The price is that a machine that slows just after its shard's own burst keeps the role for up to 30 s longer. |
 | A cut lasts 2 s | No other value was tried. TCP's backoff ends an outage of just under 1 s only after 1.4 s. |
 
 ## Relay or move, when routers are cut off

@@ -42,7 +42,8 @@ final class HeartbeatComparison {
                 .filter(other -> !environment.network().areOnSameHost(own.getPrimary(), other.getPrimary()))
                 .toList();
         long hotRecordsPerSecond = Math.max(
-                MIN_HOT_RECORDS_PER_SECOND, HOT_FACTOR * computeMedian(others, HeartbeatWindow::getRecordsPerSecond));
+                MIN_HOT_RECORDS_PER_SECOND,
+                HOT_FACTOR * computeMedian(others, HeartbeatWindow::computePeakRecordsPerSecond));
         return HeartbeatStatistics.newBuilder()
                 .setDurationMs(Ints.saturatedCast(own.computeDurationMs(nowMs, intervalMs)))
                 .setLatestDurationMs(Ints.saturatedCast(own.computeLatestDurationMs(nowMs, intervalMs)))
@@ -50,7 +51,7 @@ final class HeartbeatComparison {
                         others,
                         other -> Math.max(
                                 0, other.computeDurationMs(nowMs, intervalMs) - computeExtraDistanceMs(own, other)))))
-                .setHot(own.getRecordsPerSecond() > hotRecordsPerSecond)
+                .setHot(own.computePeakRecordsPerSecond() > hotRecordsPerSecond)
                 .build();
     }
 

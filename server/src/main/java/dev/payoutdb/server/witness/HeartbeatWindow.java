@@ -15,19 +15,24 @@ final class HeartbeatWindow {
     private static final long ACTIVE_TIMEOUT_MS = 10_000;
     private static final long RATE_INTERVAL_MS = 1_000;
 
+    /** A primary that its load saturates appends in bursts, so a few quiet seconds do not show that the load has ended. */
+    private static final long RATE_RETENTION_MS = 30_000;
+
     /** A large body costs the primary as much as several records, and counts as one for each multiple of this. */
     private static final int RECORD_BYTES = 200;
 
     private record Sample(long receivedAtMs, long durationMs) {}
 
+    private record Rate(long measuredAtMs, long recordsPerSecond) {}
+
     private final Deque<Sample> samples = new ArrayDeque<>();
+    private final Deque<Rate> rates = new ArrayDeque<>();
     private String primary = "";
     private long epoch;
     private long completedHeartbeat;
     private long rateStartedAtMs;
     private long recordCount;
     private long roundTripMs;
-    private long recordsPerSecond;
 
     void recordAppend(WitnessAppend append, long nowMs) {
         for (LogChunk chunk : append.getChunksList()) {
@@ -54,7 +59,8 @@ final class HeartbeatWindow {
             samples.removeFirst();
         }
         if (nowMs - rateStartedAtMs >= RATE_INTERVAL_MS) {
-            recordsPerSecond = 1_000 * recordCount / (nowMs - rateStartedAtMs);
+            rates.addLast(new Rate(nowMs, 1_000 * recordCount / (nowMs - rateStartedAtMs)));
+            rates.removeIf(rate -> nowMs - rate.measuredAtMs() > RATE_RETENTION_MS);
             rateStartedAtMs = nowMs;
             recordCount = 0;
         }
@@ -69,8 +75,8 @@ final class HeartbeatWindow {
         return roundTripMs;
     }
 
-    long getRecordsPerSecond() {
-        return recordsPerSecond;
+    long computePeakRecordsPerSecond() {
+        return rates.stream().mapToLong(Rate::recordsPerSecond).max().orElse(0);
     }
 
     /** Returns whether a heartbeat has completed lately. The durations are defined only then. */

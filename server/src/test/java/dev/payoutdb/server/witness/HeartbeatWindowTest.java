@@ -25,9 +25,18 @@ class HeartbeatWindowTest {
     @Test
     void countsLargeBodyAsSeveralRecords() {
         appendHeartbeats(30, 15, 150);
-        assertThat(window.getRecordsPerSecond()).isEqualTo(10);
+        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(10);
         appendHeartbeats(30, 15, 8_000);
-        assertThat(window.getRecordsPerSecond()).isEqualTo(400);
+        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(400);
+    }
+
+    @Test
+    void retainsPeakRateBetweenBursts() {
+        appendHeartbeats(30, 15, 8_000);
+        appendHeartbeats(280, 15, 150);
+        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(400);
+        appendHeartbeats(40, 15, 150);
+        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(10);
     }
 
     private void appendHeartbeats(int count, int durationMs, int bodyBytes) {
