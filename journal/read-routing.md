@@ -23,6 +23,7 @@ generator. The VMs share hosts with other work. One VM's speed changes within a 
 quiet one keeps the generator within 1 ms of its schedule at 5,000 reads/s. At 25,000 reads/s the 7 shared vCPUs are about
 70% busy, so those latencies include the scheduler. Every run below passed the history check, on about a million reads in
 a long run. Three more did not start: one lost a port to an outgoing connection, and two had a wrong argument.
+Nodes peaked at 533 to 584 MiB, in runs that begin with a bulk load.
 
 | Round | Code |
 |---|---|
