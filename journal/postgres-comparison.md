@@ -1,7 +1,31 @@
 # The comparison with PostgreSQL
 
-The goal was twice PostgreSQL's payouts and reads for each CPU second. **Only single payouts reach it.** payoutdb is level
-on batches, slightly ahead on single reads, and far behind on bulk lookups.
+The goal was twice PostgreSQL's payouts and reads for each CPU second. **No workload reaches it** once PostgreSQL's service
+groups single payouts. The first section has release 0.4.0, and the others have 0.3.0.
+
+## Release 0.4.0, in a fair comparison
+
+Two conditions had favoured payoutdb: 200,000 accounts, which fit its cache, and a service that committed each single payout alone. These runs have
+750,000 accounts and `--group-ms 3`. [Performance](../docs/performance.md#against-postgresql) has the commands. All six checks passed. The vCPUs waited
+135, 219 and 9 s for their host in payoutdb's runs, and 44, 62 and 11 s in PostgreSQL's. So the third pair is the cleanest, and for writes it is our worst.
+
+| µs, in the order of the runs | PostgreSQL | payoutdb | 4 followers | Primary | Routers | Witnesses, gateways and coordinators |
+|---|---|---|---|---|---|---|
+| Single payout | 369; 328; 271 | 346; 378; 380 | 117–133 | 81–88 | 75–78 | 74–86 |
+| Batched payout | 225; 190; 136 | 384; 391; 398 | 177–199 | 99–104 | 20–27 | 74–81 |
+| Single read | 115; 114; 106 | 69; 76; 75 | 15–17 | 2 | 45–47 | 8–10 |
+| Key of a bulk lookup | 16.7; 13.6; 15.4 | 22.9; 30.0; 22.5 | 11.5–15.8 | 0.5 | 8.5–11.3 | 2 |
+
+The limits that remain:
+
+- **Single reads** would have to cost 57 µs. The followers' part has halved. The router's has not changed, because its two loops rarely sleep at this rate,
+  and so gain nothing from [batching](read-batching.md). Nearly half of it is the kernel's, and processes that answer no read add 10 µs.
+- **A key** costs a third of what it did. On the follower, 30% is the row's read, and 14% is parsing the row and serializing it again. On the router, 40% is parsing
+  it twice more and writing its JSON. Sending the stored bytes and transcoding them to JSON might save 4 µs by these shares, which would not reach PostgreSQL. It was not built,
+  because it needs a second JSON writer, and a second path for the ledgers' memberships.
+- **Payouts** cost the five nodes alone more than the goal allows in all. A batched payout took 182 to 204 µs in 0.3.0, of which the followers took 77 to 81. That
+  rise was **not profiled**, and 0.3.0 was not run with 750,000 accounts. Followers do the same work for both write workloads, so their higher cost in the second is probably a compaction
+  in its 10 s.
 
 ## Method
 
