@@ -114,5 +114,5 @@ to one core. Its generator was 42 ms late in the phase without lag. `router-over
 
 ## The limit that remains
 
-The router takes 45 µs or more against a floor of 29, with a flat profile. The rest of a shard's cost follows its commit rate. Four busy shards at the user's
+The router takes 45 µs or more against a floor of 29, with a flat profile. The rest of a shard's cost follows its commit rate. Four busy shards at the default
 load took these cores each, without JIT compilation: 1.38 with a group commit of 3 ms, 1.19 to 1.25 with 10 ms, and 1.03 with 16 ms.
