@@ -37,7 +37,7 @@ gap's evidence is copied early, and applied after the epoch start.
 nothing copied is applied until the replay point is durable. The first version waited for the fsync of every page. On an 8-vCPU machine the loop then idled for most of the first
 350 ms. Now only the replay point's own fsync is awaited, and it overlaps the first request.
 
-**After a wrong suspicion** the plan was to fetch again from the replay point. That sends the whole gap a second time, over the link that was too slow
+**After a wrong suspicion** the first idea was to fetch again from the replay point. That sends the whole gap a second time, over the link that was too slow
 for it, and the checks for divergence and for searched bodies need the follower's committed end in the fetch. Instead the follower fetches after its committed end, as ever. A reply
 of the primary advances the replay point to that reply's end. While replication is stalled there is no reply, so the ledger stays exact. Heartbeats do not advance it.
 

@@ -18,7 +18,7 @@ the target sends every 200 ms, after an fsync. With a stalled target it stopped 
 The changes were not timed one by one. The roofline of a return is 131 ms: 60 to commit the tail, 35 to deliver it, 24 for the epoch and the seal, and 12 for the
 epoch start.
 
-**A delayed offer.** The plan was that the target refuses an offer if the log's end has moved. But the end moves in most switchovers under load, because the outcomes
+**A delayed offer.** The first idea was that the target refuses an offer if the log's end has moved. But the end moves in most switchovers under load, because the outcomes
 of sent batches keep arriving. Freezing every kind of append would have put a check into each of them. What matters is that no *payout* follows. So the offer has a deadline on the
 target's own clock, computed from its probe reply, and the primary stays stopped for 2 s beyond it. A wrong clock rate costs a ledger with entries, and no safety.
 
