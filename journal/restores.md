@@ -19,6 +19,9 @@ fewer it is an assumption. The assumption is in the epoch start, because the fir
 
 The stricter token rule at first also decided whether a follower had diverged. All four followers would have archived their data at once. Replication now has its own test of a position.
 
+A follower that kept its disk was at first recognized only by a position beyond the new log's end. The new history reuses the epoch, so a few writes hid the restore, and the follower then
+continued its own log with the other history's records. Fetches and reports now carry a hash of the applied epoch starts, whose timestamps differ between the histories.
+
 A power cut during a restore started a second restore in the random simulation: the first one's expected unknown receipts disproved the new assumption. An unfinished forced ledger now suspends the detection.
 
 Reviews by other models found four more ways to pay twice, each now a test:

@@ -136,6 +136,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
+                .setEpochHistory(context.getState().getLedgers().getEpochHistory())
                 .setStopping(stopping)
                 .setEligible(degradation.isEligible())
                 .setConnectivity(context.observers().computeConnectivity())

@@ -238,8 +238,11 @@ final class Primary implements NodeRole, WitnessRetention {
 
     private void receiveFollowerReport(String follower, FollowerReport report) {
         if (isActive()) {
-            reconciler.observeFollower(follower, report.getDurable());
-            followers.receive(follower, report);
+            reconciler.observeFollower(follower, report);
+            boolean hasOtherHistory = context.getState().getLedgers().conflictsWith(report.getEpochHistory());
+            followers.receive(
+                    follower,
+                    hasOtherHistory ? report.toBuilder().setLacksState(true).build() : report);
         } else {
             heldReports.put(follower, report);
         }

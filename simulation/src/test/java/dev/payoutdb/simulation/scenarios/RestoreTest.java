@@ -195,6 +195,36 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
+    void detectsOldDisksByAFollowerWhosePositionTheNewHistoryHasPassed(long seed) {
+        start(seed);
+        ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(eastReplica)));
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        String lostKey = writeUnsentPayout(createRequest());
+        cluster.runFor(1_000);
+        long lostEpoch = getModel().getEpoch();
+        long lostPosition = eastReplica.getNode().getState().getApplied().getPosition();
+
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter isolation = isolate(eastReplica);
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        writePayouts(10);
+        assertThat(getModel().getEpoch()).isEqualTo(lostEpoch);
+        assertThat(cluster.getMonitor().getHistory(0).getCommittedPosition()).isGreaterThan(lostPosition);
+        isolation.remove();
+        cluster.runFor(2_000);
+        reads.remove();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+        runUntil(
+                "the follower replaces its state",
+                () -> eastReplica.getNode().getState().isReadable()
+                        && eastReplica.getNode().getState().findPayout(lostKey) == null);
+    }
+
+    @SeededTest
     void detectsOldDisksAtAProviderThatOnlyTheLostHistoryUsed(long seed) {
         start(seed);
         ClusterImage image = copyAllDisks();

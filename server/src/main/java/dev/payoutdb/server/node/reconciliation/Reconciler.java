@@ -2,9 +2,9 @@ package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
-import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.runtime.Cancellable;
@@ -126,9 +126,9 @@ public final class Reconciler implements StateListener {
         logFollower.start();
     }
 
-    public void observeFollower(String follower, LogPoint committed) {
+    public void observeFollower(String follower, FollowerReport report) {
         reportedFollowers.add(follower);
-        restoreDetector.observeFollower(follower, committed);
+        restoreDetector.observeFollower(follower, report);
     }
 
     private boolean awaitsFollowerReports() {

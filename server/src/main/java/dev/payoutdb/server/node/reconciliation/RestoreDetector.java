@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogPoint;
@@ -65,12 +66,14 @@ final class RestoreDetector {
         }
     }
 
-    /** Considers the last {@code committed} record of a follower, whose disk may have escaped the restore. */
-    void observeFollower(String follower, LogPoint committed) {
+    /** Considers the {@code report} of a follower, whose disk may have escaped the restore. */
+    void observeFollower(String follower, FollowerReport report) {
+        LogPoint committed = report.getDurable();
         boolean isUnknown = committed.getEpoch() > commitLog.getEpoch()
                 || (committed.getEpoch() == commitLog.getEpoch()
                         && committed.getPosition() > commitLog.getEndPosition())
-                || state.getLedgers().wasNeverCommitted(committed, state.getApplied());
+                || state.getLedgers().wasNeverCommitted(committed, state.getApplied())
+                || state.getLedgers().conflictsWith(report.getEpochHistory());
         if (isUnknown) {
             disproveAssumption("node=%s has committed epoch=%d position=%d, which this shard does not know."
                     .formatted(follower, committed.getEpoch(), committed.getPosition()));

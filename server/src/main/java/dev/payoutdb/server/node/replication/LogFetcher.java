@@ -104,6 +104,7 @@ public final class LogFetcher {
                         .setRequestId(requestId)
                         .setFetch(Fetch.newBuilder()
                                 .setCommitted(context.getCommitted())
+                                .setEpochHistory(context.getState().getLedgers().getEpochHistory())
                                 .setIncarnation(context.messenger().getIncarnation())
                                 .setMaxBytes(isProbe ? 0 : maxBytes)));
         nextFetch = scope.schedule(REPLY_TIMEOUT_MS, () -> sendFetch(true));

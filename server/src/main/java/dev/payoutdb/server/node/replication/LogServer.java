@@ -15,6 +15,7 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
+import dev.payoutdb.server.node.state.LedgerBook;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
@@ -92,9 +93,11 @@ public final class LogServer implements StateListener {
         ShardLog log = context.getLog();
         long committedPosition = log.getCommittedPosition();
         boolean isExpired = context.getMonotonicMs() - held.receivedAtMs() >= FETCH_HOLD_MS;
-        boolean isDiverged = context.getState()
-                .getLedgers()
-                .isDiscarded(previous, context.getState().getApplied());
+        LedgerBook ledgers = context.getState().getLedgers();
+        boolean hasOtherHistory = ledgers.conflictsWith(fetch.getEpochHistory());
+        boolean isDiverged = ledgers.isDiscarded(previous, context.getState().getApplied())
+                || (hasOtherHistory
+                        && ledgers.hasForcedLedgerAfter(fetch.getEpochHistory().getLastEpoch()));
         FetchReply.Builder reply =
                 FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
         boolean mayDiscard = isSearched.test(follower, fetch);
@@ -112,7 +115,8 @@ public final class LogServer implements StateListener {
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
         } else if (fetch.getMaxBytes() == 0) {
             reply.setResult(FetchReply.Result.CHUNKS);
-        } else if (previous.getPosition() < committedPosition
+        } else if (!hasOtherHistory
+                && previous.getPosition() < committedPosition
                 && previous.getPosition() >= log.getBase().getPosition()
                 && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
             reply.setResult(FetchReply.Result.CHUNKS);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredLedger;
@@ -27,6 +28,7 @@ public final class LedgerBook {
     private final Set<Long> changedEpochs = new TreeSet<>();
     final LedgerRanges ranges = new LedgerRanges();
     final RecentTotals recentTotals;
+    private final EpochHashes epochHashes = new EpochHashes();
 
     /** The ledgers that are not signed off. Hot paths look at these alone. */
     private final List<Ledger> openLedgers = new ArrayList<>();
@@ -45,6 +47,7 @@ public final class LedgerBook {
         recentTotals = new RecentTotals(appliedPosition);
         table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
         ledgers.values().forEach(ranges::addLedger);
+        ledgers.values().forEach(epochHashes::addLedger);
         ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
         ledgers.values().forEach(ledger -> withheldKeys.addAll(ledger.row.getWithheldKeysList()));
         indexWithheldAccounts();
@@ -168,6 +171,20 @@ public final class LedgerBook {
         return classifyPoint(point, applied) instanceof TokenCheck.Invalid;
     }
 
+    public EpochHistory getEpochHistory() {
+        return epochHashes.getHistory();
+    }
+
+    /** Returns whether a node with {@code history} has applied another start of one of this log's epochs. */
+    public boolean conflictsWith(EpochHistory history) {
+        return epochHashes.conflictsWith(history);
+    }
+
+    /** Returns whether a ledger after {@code epoch} has an unknown range. */
+    public boolean hasForcedLedgerAfter(long epoch) {
+        return ledgers.tailMap(epoch, false).values().stream().anyMatch(Ledger::isForced);
+    }
+
     private TokenCheck classifyPoint(LogPoint token, LogPoint applied) {
         if (token.getPosition() == 0) {
             return new TokenCheck.Reached();
@@ -236,6 +253,7 @@ public final class LedgerBook {
         Ledger ledger = new Ledger(stored);
         ledgers.put(ledger.getEpoch(), ledger);
         ranges.addLedger(ledger);
+        epochHashes.addLedger(ledger);
         openLedgers.add(ledger);
         changedEpochs.add(ledger.getEpoch());
     }
