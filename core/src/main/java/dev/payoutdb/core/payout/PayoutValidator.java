@@ -61,11 +61,18 @@ public final class PayoutValidator {
                 throw new InvalidPayoutException("replaces", "must differ from idempotency_key");
             }
         }
-        if (request.getSerializedSize() > MAX_BODY_BYTES) {
+        // A replacement's keys do not count, or a payout near the limit could not be paid again.
+        int byteCount = request.getReplaces().isEmpty()
+                ? request.getSerializedSize()
+                : request.toBuilder()
+                        .clearIdempotencyKey()
+                        .clearReplaces()
+                        .build()
+                        .getSerializedSize();
+        if (byteCount > MAX_BODY_BYTES) {
             throw new InvalidPayoutException(
                     "metadata",
-                    "makes the payout %d bytes long, and the limit is %d"
-                            .formatted(request.getSerializedSize(), MAX_BODY_BYTES));
+                    "makes the payout %d bytes long, and the limit is %d".formatted(byteCount, MAX_BODY_BYTES));
         }
     }
 
