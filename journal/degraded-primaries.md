@@ -37,7 +37,7 @@ most of the reaction time. The rest is the heartbeat window, a probe interval, a
 |---|---|
 | 6 fast heartbeats of 10 | It promoted in the existing test of repeated 999 ms pauses with 500 ms between them, in all 3 seeds. 4 of 10 does not. |
 | A hot shard is one with over 5,000 records a second | A bulk load of 8 KiB payouts on one shard, at a load average of 70, was failed over. Bytes now count too. |
-| The last second's rate shows whether a shard is hot | The same bulk load, at a load average near 170, was failed over twice, which stopped writes for 6 s and 21 s. Its mean rate was over the limit, so it must have had several quiet seconds in succession. The peak of the last 30 s now counts. The price is that a machine that slows just after its shard's own burst keeps the role for up to 30 s longer. |
+| The last second's rate shows whether a shard is hot | The same bulk load, at a load average near 170, was failed over twice, which stopped writes for 6 s and 21 s. Its mean rate was over the limit, so it must have had several quiet seconds in succession. The mean of the last 30 s now counts too. |
 | A cut lasts 2 s | No other value was tried. TCP's backoff ends an outage of just under 1 s only after 1.4 s. |
 
 ## Relay or move, when routers are cut off
@@ -61,10 +61,26 @@ and the role moves if the cut lasts 10 s.
   avoid a follower for 2 s after a late reply. In three faults each on a shared machine, the p99 was 53 to 58 ms without that, and 57 to 164 ms
   with it, against 46 to 61 ms without a fault. It was not kept.
 
-## Not explained
+## Needless moves at 40 shards
 
-One read benchmark on a saturated 8-core machine, with the primary pinned to one CPU, had one unplanned promotion. Its logs were lost. A shard
-that is hot with reads alone appends little, so it can be taken for a slow machine. The backoff limits such moves.
+At commit 5839e0c, with no faults, 40 shards on 4-vCPU machines had 10 unplanned moves in four minutes, two of them failovers. A cluster of 5 shards had two in its
+bulk load. The machines' speeds differ by up to 2x. The logs have each finding, but not the witnesses' statistics, so the causes come from reading the rules against them.
+
+| Moves | When | Cause | Change |
+|---|---|---|---|
+| 3 | 32 cold routers started | Any one router's silence of 2 s was a cut, and its first handshake counted. One follower asked for the role 0.7 s after the primary became active. | 2 s applies only to an outage. A first handshake gets 10 s more. |
+| 3, and 2 at 5 shards | A saturating bulk load | A shard was hot only at three times the others' rate, which no shard has under a uniform load. Near saturation, a somewhat slower machine commits far more slowly than the median. | The load limits are absolute, and the group's median load counts too. |
+| 4 | A backlog drained at 425,000 payouts a second | A whole batch is a few log records, so the shards looked nearly idle. | Primaries report their deliveries and reads to the witnesses. |
+
+An earlier read benchmark on a saturated machine had one unplanned promotion, whose logs were lost. Reads were not load then.
+
+| Other option | Why not |
+|---|---|
+| The peak rate of the last 30 s | One payroll file would delay the move from a slow primary by 30 s, against a goal of 10 s after a burst of 50,000. Half the mean covers the pauses of a sustained load, and discounts one burst. |
+| The CPU time of the primary's event loop | Not built. It needs no limit in operations, but it misses a disk that the load saturates, and the simulation has no CPU time. |
+| A longer timeout under load | The bulk load lasted 100 s, and another may last hours. |
+
+The limits are about 2.5 and 5 times the peak load that the system is sized for. They and the weight of a read were chosen, not measured.
 
 ## Test faults
 

@@ -28,6 +28,7 @@ import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
 import dev.payoutdb.server.node.replication.StateRepair;
 import dev.payoutdb.server.node.shard.HistoryGuard;
+import dev.payoutdb.server.node.shard.LoadCounter;
 import dev.payoutdb.server.node.shard.ObserverTable;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
@@ -93,7 +94,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 logStore,
                 stateMachine,
                 historyGuard,
-                new ObserverTable(environment));
+                new ObserverTable(environment),
+                new LoadCounter());
         nodeScope = context.createScope();
         roleScope = context.createScope();
         snapshotLoader = new SnapshotLoader(context, nodeScope, store);
@@ -127,6 +129,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.listen(nodeScope, logServer);
         context.listen(nodeScope, snapshotServer);
         context.listen(nodeScope, reads);
+        context.listen(nodeScope, context.loadCounter());
         context.listen(nodeScope, switchoverTarget);
         Stream.of(
                         context.getPeerNodes(),
@@ -279,7 +282,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
             return;
         }
         switch (envelope.getMessageCase()) {
-            case READ_REQUEST, FRESHNESS_PROBE, FRESHNESS_REPLY -> reads.receive(peer, envelope);
+            case READ_REQUEST -> {
+                context.loadCounter().recordReads(envelope.getReadRequest().getQueriesCount());
+                reads.receive(peer, envelope);
+            }
+            case FRESHNESS_PROBE, FRESHNESS_REPLY -> reads.receive(peer, envelope);
             case FETCH -> {
                 snapshotServer.observeFetch(peer, envelope.getFetch());
                 logServer.receiveFetch(peer, envelope);

@@ -202,7 +202,7 @@ final class NodeDirectory {
     private static ReachabilityReport createReachabilityReport(ShardEntry entry) {
         ReachabilityReport.Builder report = ReachabilityReport.newBuilder().setEpoch(entry.epoch);
         if (entry.primary != null) {
-            report.setSilenceMs(entry.primary.getSilenceMs(entry.polledAtMs))
+            report.setSilenceMs(entry.primary.getUnexplainedSilenceMs(entry.polledAtMs))
                     .setRelayed(entry.primary.findRelayPath(entry.polledAtMs) != null);
         }
         return report.build();

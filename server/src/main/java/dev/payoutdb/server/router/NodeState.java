@@ -19,6 +19,9 @@ final class NodeState {
     /** A node that leaves a status query unanswered for this long is sought through the gateways. */
     static final long OVERDUE_AFTER_MS = 500;
 
+    /** The first handshake with a node can take several seconds when many routers start at once. */
+    private static final long FIRST_ANSWER_TIMEOUT_MS = 10_000;
+
     private static final double REMOTE_ROUND_TRIP_MS = 50;
     private static final double MAX_ROUND_TRIP_MS = 1_000;
 
@@ -41,6 +44,7 @@ final class NodeState {
     private LogPoint applied = LogPoint.getDefaultInstance();
     private OptionalLong freshAtMs = OptionalLong.empty();
     private boolean lagging;
+    private boolean answered;
     private boolean followsChanges = true;
     private OptionalLong hintAtMs = OptionalLong.empty();
 
@@ -69,6 +73,7 @@ final class NodeState {
     }
 
     void recordMessage() {
+        answered = true;
         suspected = false;
         unansweredSinceMs = OptionalLong.empty();
     }
@@ -153,6 +158,11 @@ final class NodeState {
     /** Returns the age of the oldest query since the node's last message, or 0. */
     long getSilenceMs(long nowMs) {
         return nowMs - unansweredSinceMs.orElse(nowMs);
+    }
+
+    /** Returns the part of {@link #getSilenceMs} that the first handshake does not explain. */
+    long getUnexplainedSilenceMs(long nowMs) {
+        return Math.max(0, getSilenceMs(nowMs) - (answered ? 0 : FIRST_ANSWER_TIMEOUT_MS));
     }
 
     boolean hasRole(NodeStatus.Role role) {

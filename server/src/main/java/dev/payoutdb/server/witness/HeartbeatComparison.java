@@ -12,10 +12,11 @@ import java.util.function.ToLongFunction;
 
 /** Compares each shard's heartbeats with those of the witness's other shards, which tells a slow machine from overload. */
 final class HeartbeatComparison {
-    /** Below this rate, a shard's load does not explain a slow commit. */
-    private static final long MIN_HOT_RECORDS_PER_SECOND = 5_000;
+    /** Above this many operations per second, a shard's own load explains a slow commit. */
+    private static final long HOT_SHARD_LOAD = 5_000;
 
-    private static final int HOT_FACTOR = 3;
+    /** The same for the median shard. The slowest machine completes the least, so its own load understates the demand. */
+    private static final long HOT_GROUP_LOAD = 2_500;
 
     private final Environment environment;
     private final Map<Integer, HeartbeatWindow> windows = new TreeMap<>();
@@ -41,9 +42,6 @@ final class HeartbeatComparison {
                 .filter(other -> !other.equals(own) && other.isActive(nowMs))
                 .filter(other -> !environment.network().areOnSameHost(own.getPrimary(), other.getPrimary()))
                 .toList();
-        long hotRecordsPerSecond = Math.max(
-                MIN_HOT_RECORDS_PER_SECOND,
-                HOT_FACTOR * computeMedian(others, HeartbeatWindow::computePeakRecordsPerSecond));
         return HeartbeatStatistics.newBuilder()
                 .setDurationMs(Ints.saturatedCast(own.computeDurationMs(nowMs, intervalMs)))
                 .setLatestDurationMs(Ints.saturatedCast(own.computeLatestDurationMs(nowMs, intervalMs)))
@@ -51,8 +49,15 @@ final class HeartbeatComparison {
                         others,
                         other -> Math.max(
                                 0, other.computeDurationMs(nowMs, intervalMs) - computeExtraDistanceMs(own, other)))))
-                .setHot(own.computePeakRecordsPerSecond() > hotRecordsPerSecond)
+                .setHot(own.computeLoad() > HOT_SHARD_LOAD || isGroupHot(nowMs))
                 .build();
+    }
+
+    private boolean isGroupHot(long nowMs) {
+        List<HeartbeatWindow> active = windows.values().stream()
+                .filter(window -> window.isActive(nowMs))
+                .toList();
+        return active.size() > 1 && computeMedian(active, HeartbeatWindow::computeLoad) > HOT_GROUP_LOAD;
     }
 
     /** Returns by how much the primary of {@code other} is further from its witnesses, which is no sign of overload. */

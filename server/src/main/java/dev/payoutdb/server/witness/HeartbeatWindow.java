@@ -18,12 +18,15 @@ final class HeartbeatWindow {
     /** A primary that its load saturates appends in bursts, so a few quiet seconds do not show that the load has ended. */
     private static final long RATE_RETENTION_MS = 30_000;
 
+    /** The mean rate is divided by this, so that one short burst does not delay the move from a slow primary. */
+    private static final int MEAN_RATE_DIVISOR = 2;
+
     /** A large body costs the primary as much as several records, and counts as one for each multiple of this. */
     private static final int RECORD_BYTES = 200;
 
     private record Sample(long receivedAtMs, long durationMs) {}
 
-    private record Rate(long measuredAtMs, long recordsPerSecond) {}
+    private record Rate(long measuredAtMs, long operationCount, long durationMs) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
     private final Deque<Rate> rates = new ArrayDeque<>();
@@ -31,20 +34,26 @@ final class HeartbeatWindow {
     private long epoch;
     private long completedHeartbeat;
     private long rateStartedAtMs;
-    private long recordCount;
+    private long operationCount;
+    private long reportedOperationCount;
     private long roundTripMs;
 
     void recordAppend(WitnessAppend append, long nowMs) {
         for (LogChunk chunk : append.getChunksList()) {
-            recordCount += Math.max(chunk.getRecordCount(), chunk.getBodies().size() / RECORD_BYTES);
+            operationCount += Math.max(chunk.getRecordCount(), chunk.getBodies().size() / RECORD_BYTES);
         }
         if (append.getGrant().getEpoch() > epoch) {
             epoch = append.getGrant().getEpoch();
             primary = append.getGrant().getNode();
             completedHeartbeat = 0;
             rateStartedAtMs = nowMs;
-            recordCount = 0;
+            operationCount = 0;
+            reportedOperationCount = append.getOperationCount();
             samples.clear();
+        }
+        if (append.getGrant().getEpoch() == epoch && append.getOperationCount() > reportedOperationCount) {
+            operationCount += append.getOperationCount() - reportedOperationCount;
+            reportedOperationCount = append.getOperationCount();
         }
         if (append.getGrant().getEpoch() < epoch || append.getCompletedHeartbeat() <= completedHeartbeat) {
             return;
@@ -59,10 +68,10 @@ final class HeartbeatWindow {
             samples.removeFirst();
         }
         if (nowMs - rateStartedAtMs >= RATE_INTERVAL_MS) {
-            rates.addLast(new Rate(nowMs, 1_000 * recordCount / (nowMs - rateStartedAtMs)));
+            rates.addLast(new Rate(nowMs, operationCount, nowMs - rateStartedAtMs));
             rates.removeIf(rate -> nowMs - rate.measuredAtMs() > RATE_RETENTION_MS);
             rateStartedAtMs = nowMs;
-            recordCount = 0;
+            operationCount = 0;
         }
     }
 
@@ -75,8 +84,14 @@ final class HeartbeatWindow {
         return roundTripMs;
     }
 
-    long computePeakRecordsPerSecond() {
-        return rates.stream().mapToLong(Rate::recordsPerSecond).max().orElse(0);
+    /** Returns the operations per second of the last second, or half the mean of the last 30 s if that is more. */
+    long computeLoad() {
+        if (rates.isEmpty()) {
+            return 0;
+        }
+        long meanRate = 1_000 * rates.stream().mapToLong(Rate::operationCount).sum() / RATE_RETENTION_MS;
+        return Math.max(
+                1_000 * rates.getLast().operationCount() / rates.getLast().durationMs(), meanRate / MEAN_RATE_DIVISOR);
     }
 
     /** Returns whether a heartbeat has completed lately. The durations are defined only then. */

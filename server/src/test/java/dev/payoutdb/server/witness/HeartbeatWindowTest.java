@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class HeartbeatWindowTest {
     private final HeartbeatWindow window = new HeartbeatWindow();
     private long nowMs;
+    private long reportedOperationCount;
 
     @Test
     void reportsSlownessOnlyWhenUnderFourOfTenHeartbeatsAreFast() {
@@ -25,18 +26,38 @@ class HeartbeatWindowTest {
     @Test
     void countsLargeBodyAsSeveralRecords() {
         appendHeartbeats(30, 15, 150);
-        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(10);
+        assertThat(window.computeLoad()).isEqualTo(10);
         appendHeartbeats(30, 15, 8_000);
-        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(400);
+        assertThat(window.computeLoad()).isEqualTo(400);
     }
 
     @Test
-    void retainsPeakRateBetweenBursts() {
-        appendHeartbeats(30, 15, 8_000);
-        appendHeartbeats(280, 15, 150);
-        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(400);
-        appendHeartbeats(40, 15, 150);
-        assertThat(window.computePeakRecordsPerSecond()).isEqualTo(10);
+    void retainsSustainedLoadBetweenBursts() {
+        appendHeartbeats(200, 15, 400_000);
+        appendHeartbeats(100, 15, 150);
+        assertThat(window.computeLoad()).isBetween(6_000L, 7_000L);
+
+        appendHeartbeats(220, 15, 150);
+        assertThat(window.computeLoad()).isEqualTo(10);
+    }
+
+    @Test
+    void discountsShortBurstOnceItEnds() {
+        appendHeartbeats(30, 15, 1_000_000);
+        assertThat(window.computeLoad()).isEqualTo(50_000);
+
+        appendHeartbeats(20, 15, 150);
+        assertThat(window.computeLoad()).isLessThan(2_500);
+    }
+
+    @Test
+    void countsOperationsThatPrimaryReportsWithinItsEpoch() {
+        reportedOperationCount = 1_000_000;
+        for (int index = 0; index < 30; index++) {
+            reportedOperationCount += 700;
+            appendHeartbeats(1, 15, 150);
+        }
+        assertThat(window.computeLoad()).isEqualTo(7_010);
     }
 
     private void appendHeartbeats(int count, int durationMs, int bodyBytes) {
@@ -47,6 +68,7 @@ class HeartbeatWindowTest {
                             .setGrant(EpochGrant.newBuilder().setEpoch(1))
                             .setCompletedHeartbeat(nowMs / 100)
                             .setHeartbeatDurationMs(durationMs)
+                            .setOperationCount(reportedOperationCount)
                             .addChunks(LogChunk.newBuilder()
                                     .setRecordCount(1)
                                     .setBodies(ByteString.copyFrom(new byte[bodyBytes])))

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Degradation;
 import dev.payoutdb.core.proto.StoredQuarantine;
-import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
@@ -19,7 +18,7 @@ abstract class DegradationScenario extends Scenario {
     /** Longer than it takes the last follower to act on a slow primary. */
     static final long DECISION_MS = 12_000;
 
-    private Cancellable nextWrite = () -> {};
+    private boolean stopped;
 
     /** Starts two shards whose epochs are old enough for slowness to count. */
     void startSettled(long seed) {
@@ -33,16 +32,29 @@ abstract class DegradationScenario extends Scenario {
 
     /** Writes {@code payoutCount} payouts to shard 0 every {@code intervalMs}, until the test ends. */
     void writeContinuously(int payoutCount, long intervalMs) {
+        repeatAction(intervalMs, () -> sendPayouts(0, payoutCount));
+    }
+
+    void sendPayouts(int shard, int payoutCount) {
         clients.createSession(Site.EAST)
                 .writePayouts(
-                        Stream.generate(this::createRequest).limit(payoutCount).toList(), _ -> {});
-        nextWrite =
-                cluster.getWorld().scheduler().schedule(intervalMs, () -> writeContinuously(payoutCount, intervalMs));
+                        Stream.generate(() -> clients.createRequest(shard, shard))
+                                .limit(payoutCount)
+                                .toList(),
+                        _ -> {});
+    }
+
+    /** Runs {@code action} now and every {@code intervalMs}, until the test ends. */
+    void repeatAction(long intervalMs, Runnable action) {
+        if (!stopped) {
+            action.run();
+            cluster.getWorld().scheduler().schedule(intervalMs, () -> repeatAction(intervalMs, action));
+        }
     }
 
     @AfterEach
-    void stopWrites() {
-        nextWrite.cancel();
+    void stopActions() {
+        stopped = true;
     }
 
     static void slowDisks(List<Machine> machines) {

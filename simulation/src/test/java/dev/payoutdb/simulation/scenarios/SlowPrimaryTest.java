@@ -12,7 +12,9 @@ import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Session;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -220,6 +222,52 @@ class SlowPrimaryTest extends DegradationScenario {
         cluster.runFor(7_000);
         assertThat(countPromotions()).isZero();
         assertThat(getDegradation(eastReplica).getShardBlocker()).contains("load");
+    }
+
+    @Test
+    void onlyAlarmsForSlowestMachineWhenAllShardsAreUnderHeavyLoad() {
+        startSettled(1);
+        // The records alone stay under the threshold, so the deliveries must count too.
+        writeContinuously(275, 250);
+        repeatAction(250, () -> sendPayouts(1, 275));
+        firstPrimary.getLoop().setDiskDelayMs(70);
+        cluster.runFor(8_000);
+
+        assertThat(countPromotions()).isZero();
+        assertThat(getDegradation(eastReplica).getShardBlocker()).contains("load");
+    }
+
+    @Test
+    void onlyAlarmsWhenSlowShardIsHotWithReads() {
+        startSettled(1);
+        stallReplication();
+        String key = writePayout();
+        Session session = clients.createSession(Site.EAST);
+        repeatAction(20, () -> {
+            for (int index = 0; index < 900; index++) {
+                session.readPayout(key, null, OptionalLong.of(0), _ -> {});
+            }
+        });
+        firstPrimary.getLoop().setDiskDelayMs(70);
+        cluster.runFor(6_500);
+
+        assertThat(countPromotions()).isZero();
+        assertThat(getDegradation(eastReplica).getShardBlocker()).contains("load");
+    }
+
+    @Test
+    void movesSlowPrimaryAtPeakLoadSoonAfterBurst() {
+        startSettled(1);
+        writeContinuously(30, 100);
+        repeatAction(100, () -> sendPayouts(1, 30));
+        stallReplication();
+        for (int index = 0; index < 10; index++) {
+            sendPayouts(0, 700);
+            cluster.runFor(100);
+        }
+        slowDisks(List.of(firstPrimary));
+
+        awaitPrimary(eastReplica, 8_000);
     }
 
     @SeededTest

@@ -61,6 +61,34 @@ class UnreachablePrimaryTest extends DegradationScenario {
         assertThat(countPromotions()).isZero();
     }
 
+    @SeededTest
+    void keepsPrimaryWhileOneRouterGetsLateAnswersOnEveryPath(long seed) {
+        startSettled(seed);
+        PacketFilter delay = network.holdPackets(SimulatedCluster.matchDirection(
+                cluster.findMachines(machine -> machine.getName().matches("node-0-0|gateway-.*")),
+                List.of(getMachine("router-west"))));
+        cluster.runFor(7_000);
+        delay.remove();
+        cluster.runFor(DECISION_MS);
+
+        assertThat(countPromotions()).isZero();
+    }
+
+    @SeededTest
+    void waitsForFirstHandshakesOfRestartedRouters(long seed) {
+        startSettled(seed);
+        List<Machine> routers = cluster.getMachines(ProcessKind.ROUTER);
+        routers.forEach(Machine::crash);
+        network.holdPackets(SimulatedCluster.matchPartition(
+                cluster.findMachines(machine -> machine.getName().matches("node-0-0|gateway-.*")), routers));
+        cluster.runFor(200);
+        routers.forEach(Machine::start);
+        cluster.runFor(9_000);
+        assertThat(countPromotions()).isZero();
+
+        awaitPrimary(eastReplica, DECISION_MS);
+    }
+
     @Test
     void keepsPrimaryWhileBankOrAllGatewaysArePaused() {
         startSettled(1);

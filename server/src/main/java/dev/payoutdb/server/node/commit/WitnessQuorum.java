@@ -212,6 +212,7 @@ public final class WitnessQuorum {
                 .setMayOverfill(isFull())
                 .setCompletedHeartbeat(completedHeartbeat)
                 .setHeartbeatDurationMs(heartbeatDurationMs)
+                .setOperationCount(context.loadCounter().getOperationCount())
                 .setRoundTripMs(fastestHeartbeatMs)
                 .setTrimPosition(retention.getTrimPosition(link));
     }

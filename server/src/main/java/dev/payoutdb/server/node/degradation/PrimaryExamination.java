@@ -21,8 +21,11 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
     /** TCP's third retransmission ends an outage of just under 1 s only after 1.4 s and three round trips. */
     private static final long MIN_UNREACHABLE_MS = 2_000;
 
-    /** A relay hides the cut from clients, so only a lasting one is worth a switchover. */
-    private static final long MIN_RELAYED_MS = 10_000;
+    /**
+     * Applies while a relay or another router reaches the primary. That hides the cut from clients, and an overloaded router
+     * reports the same silence, so only a lasting one is worth a switchover.
+     */
+    private static final long MIN_PARTIAL_CUT_MS = 10_000;
 
     private static final int SLOW_FACTOR = 2;
     private static final long SLOW_MARGIN_MS = 20;
@@ -100,7 +103,8 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
     }
 
     private Optional<Diagnosis> findGatewayCut() {
-        List<String> silent = context.observers().listReporting(ProcessKind.GATEWAY, this::showsCut);
+        List<String> silent =
+                context.observers().listReporting(ProcessKind.GATEWAY, report -> showsCut(report, MIN_UNREACHABLE_MS));
         if (silent.isEmpty()
                 || !silent.equals(context.observers().listConnected(ProcessKind.GATEWAY))
                 || !listMissing(ProcessKind.GATEWAY).isEmpty()) {
@@ -110,16 +114,20 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
     }
 
     private Optional<Diagnosis> findRouterCut() {
-        List<String> silent = context.observers().listReporting(ProcessKind.ROUTER, this::showsCut);
-        if (silent.isEmpty()) {
-            return Optional.empty();
-        }
         int routerCount = context.observers().listConnected(ProcessKind.ROUTER).size()
                 + listMissing(ProcessKind.ROUTER).size();
         boolean outage = context.observers()
-                        .listReporting(ProcessKind.ROUTER, report -> showsCut(report) && !report.getRelayed())
+                        .listReporting(
+                                ProcessKind.ROUTER,
+                                report -> showsCut(report, MIN_UNREACHABLE_MS) && !report.getRelayed())
                         .size()
                 == routerCount;
+        long minSilenceMs = outage ? MIN_UNREACHABLE_MS : MIN_PARTIAL_CUT_MS;
+        List<String> silent =
+                context.observers().listReporting(ProcessKind.ROUTER, report -> showsCut(report, minSilenceMs));
+        if (silent.isEmpty()) {
+            return Optional.empty();
+        }
         boolean mayMove = context.isInOwnSite(primary) || 2 * silent.size() >= routerCount;
         return Optional.of(new Diagnosis(
                 Diagnosis.Kind.UNREACHABLE,
@@ -129,10 +137,8 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
                 mayMove ? "" : "is in another site, and most routers reach the primary"));
     }
 
-    private boolean showsCut(ReachabilityReport report) {
-        long timeoutMs = Math.max(
-                report.getRelayed() ? MIN_RELAYED_MS : MIN_UNREACHABLE_MS,
-                context.getSetting(Setting.FAILURE_TIMEOUT_MS) * 4 / 3);
+    private boolean showsCut(ReachabilityReport report, long minSilenceMs) {
+        long timeoutMs = Math.max(minSilenceMs, context.getSetting(Setting.FAILURE_TIMEOUT_MS) * 4 / 3);
         return report.getEpoch() == announcement.getEpoch() && report.getSilenceMs() >= timeoutMs;
     }
 
@@ -157,7 +163,7 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
         String shardBlocker = "";
         if (probe.getStatuses().stream()
                 .anyMatch(status -> status.getHeartbeats().getHot())) {
-            shardBlocker = "the shard's load would slow another node too";
+            shardBlocker = "the load would slow another node too";
         } else if (othersMs > context.getSetting(Setting.SLOW_COMMIT_MS) / 2 || durationMs < SLOW_FACTOR * othersMs) {
             shardBlocker = "most other shards are slow too";
         }

@@ -26,7 +26,8 @@ public record ShardContext(
         LogStore logStore,
         StateMachine stateMachine,
         HistoryGuard historyGuard,
-        ObserverTable observers) {
+        ObserverTable observers,
+        LoadCounter loadCounter) {
 
     /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */
     public static final long NEVER_MS = Long.MIN_VALUE / 2;
