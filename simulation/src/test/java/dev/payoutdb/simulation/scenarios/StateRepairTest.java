@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
@@ -126,6 +127,15 @@ class StateRepairTest extends Scenario {
 
     @SeededTest
     void installsNoSnapshotThatPrecedesADamagedAppliedChunk(long seed) {
+        recoverBodiesAroundADamagedChunk(seed, false);
+    }
+
+    @SeededTest
+    void recoversBodiesFromADamagedLogWhoseStateCannotBeOpened(long seed) {
+        recoverBodiesAroundADamagedChunk(seed, true);
+    }
+
+    private void recoverBodiesAroundADamagedChunk(long seed, boolean losesState) {
         start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
         setBankConnected(false);
         PacketFilter stall = network.dropPackets(packet -> packet.hasKind(MessageCase.FETCH));
@@ -136,15 +146,19 @@ class StateRepairTest extends Scenario {
         getWitness(Site.EAST).destroy();
         firstPrimary.crash();
         flipBit(firstPrimary, keys.get(1));
-        // A random row could be the header, without which no chunk counts as applied.
-        damagePayoutRow(firstPrimary, keys.getFirst());
+        if (losesState) {
+            firstPrimary.damageStore(store -> store.damageRow(ShardState.getHeaderKey()));
+        } else {
+            damagePayoutRow(firstPrimary, keys.getFirst());
+        }
         firstPrimary.verifyStore();
 
         firstPrimary.start();
         cluster.runFor(10_000);
 
-        assertThat(firstPrimary.getNode().getState().getApplied().getPosition())
-                .isGreaterThanOrEqualTo(appliedPosition);
+        assertThat(firstPrimary.getNode().getState().getApplied().getPosition() < appliedPosition)
+                .as("the state ends before the damaged chunk")
+                .isEqualTo(losesState);
         stall.remove();
         awaitGapStatus(keys.getFirst(), GapStatus.RECOVERED);
         awaitGapStatus(keys.getLast(), GapStatus.RECOVERED);
