@@ -18,10 +18,18 @@ import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of a recovery's steps, and what each costs in round trips. */
 class RecoveryTest extends Scenario {
+    private boolean delegatesClaims;
+
+    @Override
+    boolean delegatesClaims() {
+        return delegatesClaims;
+    }
+
     @SeededTest
     void fencesNoGatewayBeforeTheSeal(long seed) {
         start(seed);
@@ -197,8 +205,10 @@ class RecoveryTest extends Scenario {
         assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.RECOVERED);
     }
 
-    @Test
-    void paysOnEveryShardOfALostRegionThroughARateLimitedBank() {
+    @ParameterizedTest(name = "delegatesClaims={0}")
+    @ValueSource(booleans = {false, true})
+    void paysOnEveryShardOfALostRegionThroughARateLimitedBank(boolean delegatesClaims) {
+        this.delegatesClaims = delegatesClaims;
         start(1, new ClusterConfig().setShardCount(12).setBankLimits(1_000, 30));
         stallReplication();
         List<PayoutRequest> gap = cluster.getShards().stream()

@@ -79,7 +79,9 @@ final class DelegatedClaims {
             if (write.hasDelegatedClaim()) {
                 KeyClaim claim = createClaim(Protos.parse(PayoutRequest.parser(), write.getBody()));
                 int shard = context.getTopology().getShardMap().getClaimShard(claim.getIdempotencyKey());
-                if (shard != context.shard()) {
+                // A target in another site is the peer of an earlier primary, and has probably failed with it.
+                if (shard != context.shard()
+                        && context.isInOwnSite(write.getDelegatedClaim().getNode())) {
                     claims.computeIfAbsent(new Destination(shard, write.getDelegatedClaim()), _ -> new ArrayList<>())
                             .add(new IndexedClaim(index, claim));
                 }
