@@ -34,9 +34,11 @@ final class ApiFixture implements AutoCloseable {
     final ContractClient operator;
 
     ApiFixture(Path directory, WitnessLayout witnessLayout) throws IOException {
-        cluster = LocalCluster.up(new ClusterOptions(directory)
-                .setShardCount(SHARD_COUNT)
-                .setWitnessLayout(witnessLayout)
+        this(new ClusterOptions(directory).setWitnessLayout(witnessLayout));
+    }
+
+    ApiFixture(ClusterOptions options) throws IOException {
+        cluster = LocalCluster.up(options.setShardCount(SHARD_COUNT)
                 .setManualSignOff(true)
                 .putSetting(Setting.MAX_AMOUNT_USD, Setting.MAX_AMOUNT_USD.getMaximum())
                 .setLatencyEnabled(false)

@@ -10,9 +10,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Release;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.LocalCluster;
-import dev.payoutdb.testbed.cluster.WitnessLayout;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.net.URI;
@@ -40,7 +41,7 @@ class HealthIT {
 
     @BeforeAll
     static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        api = new ApiFixture(directory, WitnessLayout.THREE_SITES);
+        api = new ApiFixture(new ClusterOptions(directory).putSetting(Setting.RETURN_DELAY_MS, 0));
     }
 
     @AfterAll
@@ -50,7 +51,7 @@ class HealthIT {
         }
     }
 
-    /** A fault that ends can be followed by a failover, whose ledger waits under the manual policy. */
+    /** A fault that ends can be followed by a failover, whose ledger waits under the manual policy, and by a return. */
     @BeforeEach
     void awaitHealthyCluster() {
         awaitCluster().untilAsserted(() -> {
@@ -132,7 +133,14 @@ class HealthIT {
 
     @Test
     void reportsItsOwnIsolationInsteadOfAnOutage() {
+        // No node reaches both routers then, so the primary role does not move.
+        api.cluster.partition("router-east", LocalCluster.WEST);
+        awaitCondition("link_cut");
+
         api.cluster.partition("router-west", LocalCluster.EAST);
+        awaitCondition("primary_relayed");
+        api.cluster.partition("router-west", "gateway-west");
+        api.cluster.partition("router-west", "gateway-central");
         awaitCondition("primary_unreachable");
         api.cluster.partition(LocalCluster.WEST, LocalCluster.EAST);
         api.cluster.partition(LocalCluster.WEST, LocalCluster.CENTRAL);
