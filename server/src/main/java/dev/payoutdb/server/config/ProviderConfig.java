@@ -40,6 +40,11 @@ public record ProviderConfig(
         @Nullable String proxyUrl,
         @Nullable String proxyCredentialFile) {
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
+        this(url, maxPayoutsPerRequest, maxRequestsPerSecond, null);
+    }
+
+    public ProviderConfig(
+            String url, int maxPayoutsPerRequest, int maxRequestsPerSecond, @Nullable List<String> sameBankUrls) {
         this(
                 url,
                 maxPayoutsPerRequest,
@@ -47,7 +52,7 @@ public record ProviderConfig(
                 null,
                 null,
                 null,
-                null,
+                sameBankUrls,
                 null,
                 null,
                 null,

@@ -75,11 +75,15 @@ final class ClusterInstaller {
 
     private TopologyFile createTopology() {
         ProviderSettings limits = ProviderSettings.DEFAULTS.merge(spec.formatProviderSettings());
+        List<String> earlierUrls = spec.earlierBasePorts().stream()
+                .map(port -> formatUrl(new ClusterLayout(spec.withBasePort(port)).getProviderAddress()))
+                .toList();
         // The gateways keep to the limits that the simulated provider enforces.
         ProviderConfig provider = new ProviderConfig(
                 Objects.requireNonNullElse(spec.providerUrl(), formatUrl(layout.getProviderAddress())),
                 limits.maxPayoutsPerRequest(),
-                limits.maxRequestsPerSecond());
+                limits.maxRequestsPerSecond(),
+                earlierUrls.isEmpty() || spec.providerUrl() != null ? null : earlierUrls);
         return new TopologyFile(
                 spec.clusterId(),
                 spec.manualSignOff() ? SignOffPolicy.MANUAL : SignOffPolicy.AUTO,

@@ -3,13 +3,17 @@ package dev.payoutdb.testbed.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formatPending true until the first start has formatted every disk
  * @param basePort {@link #NO_PORT} until a range has been chosen
+ * @param earlierBasePorts the ranges of earlier starts, whose batches name the simulated provider by another URL
  * @param providerUrl the external provider, or null for the simulated one
  */
 record ClusterSpec(
@@ -26,6 +31,7 @@ record ClusterSpec(
         WitnessLayout witnessLayout,
         int shardsPerWitnessGroup,
         int basePort,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> earlierBasePorts,
         @Nullable String providerUrl,
         String providerToken,
         boolean manualSignOff,
@@ -60,6 +66,7 @@ record ClusterSpec(
                         requireNonNullElse(options.witnessLayout, WitnessLayout.THREE_SITES),
                         requireNonNullElse(options.shardsPerWitnessGroup, DEFAULT_SHARDS_PER_WITNESS_GROUP),
                         NO_PORT,
+                        List.of(),
                         null,
                         createToken(),
                         false,
@@ -83,13 +90,18 @@ record ClusterSpec(
         Map<String, Long> newSettings = new TreeMap<>(settings);
         options.settings.forEach(
                 (setting, value) -> newSettings.put(setting.name().toLowerCase(Locale.ROOT), value));
+        int newBasePort = requireNonNullElse(options.basePort, basePort);
         return new ClusterSpec(
                 clusterId,
                 formatPending,
                 shardCount,
                 witnessLayout,
                 shardsPerWitnessGroup,
-                requireNonNullElse(options.basePort, basePort),
+                newBasePort,
+                Stream.concat(earlierBasePorts.stream(), Stream.of(basePort))
+                        .filter(port -> port != NO_PORT && port != newBasePort)
+                        .distinct()
+                        .toList(),
                 options.providerUrl == null ? providerUrl : options.providerUrl,
                 requireNonNullElse(options.providerToken, providerToken),
                 requireNonNullElse(options.manualSignOff, manualSignOff),
@@ -124,6 +136,7 @@ record ClusterSpec(
                 witnessLayout,
                 shardsPerWitnessGroup,
                 newBasePort,
+                earlierBasePorts,
                 providerUrl,
                 providerToken,
                 manualSignOff,
