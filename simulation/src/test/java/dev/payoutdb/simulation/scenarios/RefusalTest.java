@@ -3,7 +3,9 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
@@ -79,6 +81,28 @@ class RefusalTest extends Scenario {
         reports.remove();
 
         awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void appendsNoRefusalAfterTheFinalOutcomeOfItsBatch(long seed) {
+        start(seed);
+        Machine gateway = getMachine("gateway-central");
+        PacketFilter reports = network.holdPackets(packet ->
+                packet.envelope().getBatchReport().getStatusesList().stream().anyMatch(PullStatus::hasRefusal));
+        String key = writeThrottledPayout(0);
+        awaitMatch(reports);
+        PacketFilter outcomes = network.holdPackets(matchNewAppends(LogRecord.KindCase.OUTCOME));
+        gateway.destroy();
+        gateway.start();
+        awaitMatch(outcomes);
+
+        reports.remove();
+        cluster.runFor(50);
+        outcomes.remove();
+
+        awaitState(key, PayoutState.UNCERTAIN);
+        assertThat(countPath("outcome.closed")).isEqualTo(1);
+        assertThat(getModel().findPayout(key).isLastBatchRefused()).isFalse();
     }
 
     @SeededTest

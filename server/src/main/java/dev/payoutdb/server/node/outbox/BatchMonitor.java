@@ -210,7 +210,7 @@ public final class BatchMonitor {
 
     private void receiveStatus(long position, OutboxBatch batch, PullStatus status) {
         boolean wasUnfenced = unfencedPositions.remove(position);
-        if (refusals.isRefused(position)) {
+        if (refusals.isRefused(position) || closingBatches.containsKey(position)) {
             return;
         }
         boolean awaitsRecorder =
@@ -221,7 +221,7 @@ public final class BatchMonitor {
             }
         } else if (status.getState() == PullStatus.State.REFUSED) {
             refusals.appendRefusal(position, status.getRefusal());
-        } else if (!closingBatches.containsKey(position)) {
+        } else {
             BatchOutcome.Builder outcome = BatchOutcome.newBuilder()
                     .setBatchPosition(position)
                     .setDisposition(
