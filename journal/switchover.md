@@ -23,7 +23,7 @@ of sent batches keep arriving. Freezing every kind of append would have put a ch
 target's own clock, computed from its probe reply, and the primary stays stopped for 2 s beyond it. A wrong clock rate costs a ledger with entries, and no safety.
 
 **A second candidate.** In the random simulation, a stopping primary made its offer while another node was sealing the witnesses. The target deposed that node 13 ms after its promotion,
-and the "switchover" had a payout in its gap. The target now waits while a witness hears from another candidate. Refusing whenever a later epoch exists was no option, because one abandoned
+and the "switchover" had a payout in its gap. The target now waits while another candidate has recently taken its epoch or reached a witness. Refusing whenever a later epoch exists was no option, because one abandoned
 epoch at the coordinator would block every switchover. A survey can be stale, so the race remains, and the epoch start then records a failover.
 
 **SIGTERM.** The target is in the primary's own site if possible, so that latency stays the same and no return follows. Each stopping follower sends a last report, and

@@ -86,6 +86,21 @@ class SwitchoverTest extends Scenario {
     }
 
     @SeededTest
+    void doesNotPreemptAnotherCandidateThatHasJustTakenItsEpoch(long seed) {
+        start(seed);
+        PacketFilter seals = network.holdPackets(packet -> packet.hasKind(MessageCase.SEAL));
+        operator.failOver(eastReplica);
+        awaitMatch(seals);
+
+        operator.switchOver(0, "");
+        cluster.runFor(800);
+        awaitPromotionAfter(seals::remove);
+
+        assertNoPromotion();
+        assertThat(cluster.getPrimary(0)).isSameAs(eastReplica);
+    }
+
+    @SeededTest
     void recordsAFailoverIfItDeposesAPrimaryThatMadeNoOffer(long seed) {
         start(seed);
         PacketFilter offers = network.holdPackets(matchTo(standby, MessageCase.SWITCHOVER_OFFER));

@@ -161,20 +161,12 @@ public final class FailureDetector {
         if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
-        if (hasLiveCandidate(statuses, host.getKnownEpoch())) {
+        if (survey.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
         }
         return survey.hasCurrentRecord()
                 ? preconditions.findBlocker(PromotionPlan.createAutomatic(PromotionCause.SWITCHOVER), statuses)
                 : Optional.of("it reaches no coordinator that has a quorum");
-    }
-
-    /** Returns whether a witness has promised an epoch after {@code epoch} to another node, and still hears from it. */
-    private boolean hasLiveCandidate(List<WitnessStatus> statuses, long epoch) {
-        return statuses.stream()
-                .anyMatch(status -> status.getPromise().getEpoch() > epoch
-                        && !status.getPromise().getNode().equals(context.getName())
-                        && status.getSilenceMs() < context.getSetting(Setting.FAILURE_TIMEOUT_MS));
     }
 
     private boolean isPreparing() {
@@ -218,7 +210,7 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
-        if (plan != null && plan.cause() == PromotionCause.SWITCHOVER && hasLiveCandidate(statuses, requestedEpoch)) {
+        if (plan != null && plan.cause() == PromotionCause.SWITCHOVER && survey.hasLiveCandidate(requestedEpoch)) {
             plan = null;
         }
         boolean mayStartCandidacy = isPrimarySuspected() && context.getMonotonicMs() >= notBeforeMs;

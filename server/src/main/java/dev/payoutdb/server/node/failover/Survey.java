@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
@@ -38,6 +39,7 @@ final class Survey {
     private long verifiedPromiseEpoch;
 
     private long deposedEpoch;
+    private long recordChangedAtMs = ShardContext.NEVER_MS;
 
     /** {@code onAnswer} runs after each answer. */
     Survey(ShardContext context, Scope scope, Runnable onAnswer) {
@@ -135,6 +137,7 @@ final class Survey {
                 observations.clear();
             }
             shardRecord = record;
+            recordChangedAtMs = context.getMonotonicMs();
         }
     }
 
@@ -147,6 +150,19 @@ final class Survey {
 
     private boolean hasRecentCoordinatorAnswer() {
         return context.getMonotonicMs() - coordinatorAnsweredAtMs <= COORDINATOR_MAX_AGE_MS;
+    }
+
+    /** Returns whether another node has an epoch after {@code epoch}, and has taken it or reached a witness within the failure timeout. */
+    boolean hasLiveCandidate(long epoch) {
+        return isLiveCandidate(shardRecord.getGrant(), context.getMonotonicMs() - recordChangedAtMs, epoch)
+                || getStatuses().stream()
+                        .anyMatch(status -> isLiveCandidate(status.getPromise(), status.getSilenceMs(), epoch));
+    }
+
+    private boolean isLiveCandidate(EpochGrant grant, long silenceMs, long afterEpoch) {
+        return grant.getEpoch() > afterEpoch
+                && !grant.getNode().equals(context.getName())
+                && silenceMs < context.getSetting(Setting.FAILURE_TIMEOUT_MS);
     }
 
     ShardRecord getRecord() {
