@@ -302,6 +302,7 @@ class GapLedgerTest extends EvidenceOnlyScenario {
 
     @SeededTest
     void finishesARecoveryThatOutlastsTheFailureTimeout(long seed) {
+        disableDelegatedClaims();
         start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
         stallReplication();
         writePayouts(200);

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerUpdate;
@@ -114,7 +115,7 @@ class ReconciliationSourceTest extends EvidenceOnlyScenario {
         cluster.runFor(3_000);
         assertThat(replies)
                 .flatExtracting(reply -> reply.envelope().getFetchReply().getChunksList())
-                .anyMatch(chunk -> chunk.getFirstPosition() == position && chunk.getBodiesMissing());
+                .anyMatch(chunk -> Protos.getLastPosition(chunk) == position && chunk.getBodiesMissing());
         search.remove();
         assertThat(awaitGapStatus(key, GapStatus.RECOVERED).getGapSource()).isEqualTo(firstPrimary.getName());
     }

@@ -13,6 +13,7 @@ import java.util.List;
 class ReplicationRateTest extends Scenario {
     @SeededTest
     void sendsNoSecondCopyOfAReplyUntilTheFirstIsKnownToBeLost(long seed) {
+        disableDelegatedClaims();
         start(seed);
         PacketFilter replies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY));
         writePayouts(60);
@@ -28,6 +29,7 @@ class ReplicationRateTest extends Scenario {
 
     @SeededTest
     void pacesALaggingFollowerOnlyWhilePayoutsArrive(long seed) {
+        disableDelegatedClaims();
         start(seed, new ClusterConfig().set(Setting.CATCH_UP_RECORDS_PER_SECOND, 1));
         PacketFilter stall = stallReplication();
         writePayouts(200);

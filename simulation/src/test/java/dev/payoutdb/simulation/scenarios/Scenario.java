@@ -56,6 +56,7 @@ import org.junit.jupiter.api.AfterEach;
 abstract class Scenario {
     static final long TIMEOUT_MS = 30_000;
     private static final long RETRY_INTERVAL_MS = 100;
+    private static final long SEED_WITHOUT_DELEGATION = 1;
     /** Long enough for every follower to have started a candidacy, if it were going to. */
     static final long OBSERVATION_MS = 8_000;
 
@@ -72,6 +73,7 @@ abstract class Scenario {
     Machine standby;
     Machine eastReplica;
     Machine westReplica;
+    private boolean delegatedClaimsEnabled = true;
 
     void start(long seed) {
         start(seed, new ClusterConfig());
@@ -88,6 +90,7 @@ abstract class Scenario {
 
     /** Creates a cluster whose processes have not started yet. */
     void createCluster(long seed, ClusterConfig config) {
+        delegatedClaimsEnabled &= seed != SEED_WITHOUT_DELEGATION;
         config.set(Setting.DELEGATED_CLAIMS_ENABLED, delegatesClaims() ? 1 : 0);
         Trace.Level level = Trace.Level.valueOf(System.getProperty("simulation.trace", "OFF"));
         cluster = new SimulatedCluster(World.create(seed, level, System.out::println), config);
@@ -101,9 +104,14 @@ abstract class Scenario {
         westReplica = getMachine("node-0-4");
     }
 
-    /** Most scripts place a fault between a claim and its payout, or count their chunks, so their routers send both. */
+    /** Claims are delegated, as by default. One seed has the routers send them, so that a claim and its payout are separate chunks. */
     boolean delegatesClaims() {
-        return false;
+        return delegatedClaimsEnabled;
+    }
+
+    /** Call it before the start, in a script whose workload is sized for two commits of each payout. */
+    void disableDelegatedClaims() {
+        delegatedClaimsEnabled = false;
     }
 
     @AfterEach
@@ -346,6 +354,8 @@ abstract class Scenario {
         PacketFilter stall = network.dropPackets(packet ->
                 packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
         writePayouts(3);
+        // A snapshot has only the rows that its source has written.
+        cluster.runFor(1_000);
         eastReplica.destroy();
         eastReplica.start();
         cluster.runFor(3_000);
