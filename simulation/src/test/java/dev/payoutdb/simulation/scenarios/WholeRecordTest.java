@@ -106,7 +106,7 @@ class WholeRecordTest extends Scenario {
         List<Packet> changes = recordPackets(matchNewAppends(LogRecord.KindCase.CONFIGURATION));
         PacketFilter remoteAppends =
                 network.dropPackets(matchNewAppends(LogRecord.KindCase.PAYOUT).and(this::isLeavingEast));
-        PacketFilter replies = network.dropPackets(
+        PacketFilter replies = network.holdPackets(
                 matchTo(firstPrimary, MessageCase.WITNESS_APPEND_REPLY).and(_ -> !changes.isEmpty()));
 
         // The payout is appended after the change and before it is in force, and is sent again afterwards.
@@ -114,7 +114,12 @@ class WholeRecordTest extends Scenario {
         awaitMatch(replies);
         write.removeAndTakePackets().forEach(network::route);
         awaitMatch(remoteAppends);
+        long positionBeforeChange =
+                firstPrimary.getNode().getState().getApplied().getPosition();
         replies.remove();
+        runUntil(
+                "the change is in force",
+                () -> firstPrimary.getNode().getState().getApplied().getPosition() > positionBeforeChange);
         cluster.runFor(500);
         remoteAppends.remove();
         runUntil("the write is acknowledged", () -> clients.getWrites().isAcknowledged(request.getIdempotencyKey()));
