@@ -362,7 +362,10 @@ final class Primary implements NodeRole, WitnessRetention {
             return false;
         }
         if (!isActive()) {
-            return leadership.epochStart().getReplayPosition() < quorum.getEpochStartPosition() - 1
+            long appliedPosition = state.getApplied().getPosition();
+            long endPosition = quorum.getEpochStartPosition();
+            return context.getLog().findEndOfWholeChunks(appliedPosition, endPosition) < endPosition
+                    || state.getHeader().getFirstBodilessPosition() != 0
                     || state.getHeader().getUnresolvedCount() > 0;
         }
         return quorum.getLinks().stream()

@@ -28,6 +28,23 @@ import java.util.stream.Stream;
 /** With all witnesses in east, losing east needs a forced failover, whose unknown range may hold anything. */
 class ForcedFailoverTest extends ForcedScenario {
     @SeededTest
+    void survivesAPowerCutBeforeAWholeGapIsApplied(long seed) {
+        start(seed, new ClusterConfig().setOneRegionWitnesses().set(Setting.PAGE_BYTES, 256));
+        network.dropPackets(packet -> packet.isReplication() && packet.involves(standby.getName()));
+        List<String> keys = writePayouts(20);
+        cluster.runFor(1_000);
+        loseEast();
+        forceFailover();
+        assertThat(getNewestLedger().getKeys()).containsAll(keys);
+
+        cluster.getMachines(Site.WEST).forEach(Machine::cutPower);
+
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(1_000);
+        operator.confirmFence(0, 2);
+    }
+
+    @SeededTest
     void listsAPayoutWithoutItsBodyWhoseEpochStartTheForcedFailoverLoses(long seed) {
         String key = replicateEvidenceWithoutItsEpochStart(seed);
         loseEast();
