@@ -10,7 +10,59 @@ acknowledged payout was lost outside a forced failover's unknown range, no key o
 broke its token or budget. Every run passed every check at its first attempt. Of the 20 findings up to that release, none is open.
 Finding 18 leaves a documented limit. [Not covered](#not-covered) lists what those passes did not check.
 
-## Audit of 0.4.0
+## Second audit of 0.4.0
+
+After failover became a catch-up and the primary role began to move by itself, a model that had not read the implementation listed the promises
+again. It extended the [first audit's](#first-audit-of-040) client, mock bank and checker. A **wage** is one worker's amount, under all the keys that replace each other.
+The checker has 37 checks, and each detected a violation that was planted in a record.
+
+Seven checks are new: an answer has the requested key's content; a session sees all earlier changes of a shard; an account's count is fresh; a time range
+has exactly its payouts; a ledger omits what the new primary had applied; a payout names exactly its ledgers; and `status` is critical while all writes are refused.
+
+### On one machine
+
+Ten scenarios were added to the earlier 20. Each has one or two shards, and a few hundred payouts a second. The first three use the default failure timeout, and all others 3 s.
+
+| Scenario | Faults, and what must hold beside the checks |
+|---|---|
+| Moves | Crashes, returns, SIGTERM, switchovers and pauses, with up to 4,000 single reads a second on each router |
+| Degraded primaries | A slow disk, a slow link with a gap, and cuts from the gateways and the witnesses. The role must move. |
+| Relays | The regions are cut apart, and the relay is killed and paused. Then a shard and a witness quorum are paused. No `not_committed` write may be stored. |
+| One altered receipt | Four gaps: an old batch, a reply in flight, a restarted standby, and restarted gateways. That key alone must block the sign-off. |
+| Refusals | Primaries and gateways die while true and false 429 replies await their lookup. |
+| File copies | A rebuilt node is promoted, and every key is replayed. `audit` must find a planted duplicate only within its time range. |
+| Largest payouts | 8 KiB and about 100 million dollars each, through a crash and a region's loss |
+| Full disks, in two scenarios | Those of a primary; a witness, a coordinator and the standby; two gateways; all witnesses; all nodes; and all processes. `status` must name each. |
+
+### On separate machines
+
+Three shards of `4ace345c` ran on 14 machines with default settings, for five minutes at about 750 payouts and 7,000 reads a second. Power losses dropped the
+unsynced writes of two primaries' machines, of each site in turn, and three times of all machines but the client's, which also ran one router and the bank. One of those came
+during the restart. One primary's disk was limited to 40 operations a second.
+
+No check failed in 181,949 acknowledged keys, 175,283 wages, 1.9 million answers, and 19 promotions with 14,813 ledger entries. No write got a 503 before the first
+power loss of all machines. 164 unsent payouts became `uncertain`, as documented: 13 with the third site, and 151 with all machines.
+
+### Findings of the second audit
+
+| Finding | Outcome |
+|---|---|
+| A declined or cancelled payout near 8 KiB could not be reissued, because the replacement's keys exceeded the limit. | Fixed in `553d5db6` |
+| After a restore, a cancelled pay run whose payouts had all reached the bank no longer existed. Cancelling it again got 404, so a later payout of that run would be paid. | Open |
+
+Three checks were corrected after they had failed:
+
+- The new session check compared the items of one bulk reply with each other. A token covers only earlier replies.
+- One scenario destroys east and gives a witness an old disk. The faster failover now copied the gap before that witness was killed, so no history was lost. The witness is now killed first.
+- The report of `audit` was parsed without CSV quoting.
+
+On separate machines, the client failed with an error of its own after the load had ended. The final state was then read from the same cluster, with the saved record
+and bank log. The first feed reader's record was checked for 172,474 payouts that had settled by then.
+
+This audit did not cover more than three shards, peak load, speed goals, clock faults, a change to another bank, credentials, the SDK, the console or alerts.
+On separate machines it had no restore, partition or full disk. The full disks were tmpfs mounts. No metric shows whether a router batches reads, so that is inferred from the rate.
+
+## First audit of 0.4.0
 
 A model that had not read the implementation wrote a new client, mock bank and checker. The checker counts payments for each worker's
 wage as well as arrivals for each key. It detected all 23 kinds of violation that were planted in a record.
@@ -18,6 +70,7 @@ wage as well as arrivals for each key. It detected all 23 kinds of violation tha
 **Result at `a4124162`.** In 20 local scenarios with 304,756 acknowledged keys and 60 promotions, no key arrived twice, except for the
 one resend of a dropped request that `provider_request_bound_ms` permits. No worker was paid twice. 16 scenarios passed. The four that lose
 history failed with the last finding below. After its fix, those four passed unchanged at `6a777ae0`. The other 16 were not repeated there.
+The audit was then repeated at `94d0f3f9`: all 20 scenarios passed, none of 275,753 workers was paid twice, and 23 of 23 planted violations were detected.
 
 The scenarios covered a region's loss with a gap and a backlog; chained failovers; gateway and recorder deaths; SIGKILL of the whole
 cluster; declared and undeclared restores; a forced failover; wrong topology files; old, foreign, truncated and bit-flipped stores; a
