@@ -24,7 +24,7 @@ The limits that remain:
   it twice more and writing its JSON. Sending the stored bytes and transcoding them to JSON might save 4 µs by these shares, which would not reach PostgreSQL. It was not built,
   because it needs a second JSON writer, and a second path for the ledgers' memberships.
 - **Payouts** cost the five nodes alone more than the goal allows in all. A batched payout took 182 to 204 µs in 0.3.0, of which the followers took 77 to 81. That
-  rise was **not profiled**, and 0.3.0 was not run with 750,000 accounts. Followers do the same work for both write workloads, so their higher cost in the second is probably a compaction
+  rise [did not reproduce](batched-payout-cost.md) with 750,000 accounts in both releases, on an overloaded machine. Followers do the same work for both write workloads, so their higher cost in the second is probably a compaction
   in its 10 s.
 
 ## Method
