@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterApi;
+import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.json.JsonFiles;
 import java.io.IOException;
@@ -55,19 +56,18 @@ class UpgradeIT extends AbstractCommandTest {
     private JsonNode expected;
 
     @ParameterizedTest
-    @ValueSource(strings = "0.3.0")
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
     void paysEveryoneOnceOnTheDataOfRelease(String version) throws IOException {
         Path clusterDirectory = directory.resolve("cluster");
         extractArchive(version, clusterDirectory);
         expected = JsonFiles.MAPPER.readTree(
                 clusterDirectory.resolve("expectations.json").toFile());
-        // The bound must not resend the old uncertain payouts, because their batches do not name the bank.
-        startCluster(
-                createOptions()
-                        .setShardCount(3)
-                        .putSetting(Setting.PROVIDER_REQUEST_BOUND_MS, 1_100)
-                        .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200),
-                LocalCluster.WEST);
+        ClusterOptions options = createOptions().setShardCount(3).putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200);
+        if (version.equals("0.3.0")) {
+            // The bound must not resend this release's uncertain payouts, because their batches do not name the bank.
+            options.putSetting(Setting.PROVIDER_REQUEST_BOUND_MS, 1_100);
+        }
+        startCluster(options, LocalCluster.WEST);
         api = cluster.createOperatorApi(LocalCluster.WEST);
 
         assertStoredDataIsServed();
@@ -123,6 +123,8 @@ class UpgradeIT extends AbstractCommandTest {
                     path);
         }
         assertThat(api.listAll("/v1/operator-actions")).containsAll(expected.required("operator_actions"));
+        expected.path("replies")
+                .forEachEntry((path, reply) -> assertHasFields(api.get(path).requireSuccess(), reply, path));
     }
 
     private CommandRun resubmitEverything(Path payRunFile) {

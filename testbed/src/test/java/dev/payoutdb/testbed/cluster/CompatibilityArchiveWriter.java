@@ -2,6 +2,8 @@ package dev.payoutdb.testbed.cluster;
 
 import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.payoutdb.testbed.json.JsonFiles;
 import dev.payoutdb.testbed.load.Payroll;
@@ -34,6 +36,8 @@ final class CompatibilityArchiveWriter {
      * @param payouts every payout outside the open gap
      * @param ledger the signed-off ledger of shard 0
      * @param openGapPayouts paid payouts of which only the witnesses and a gateway know
+     * @param basePorts the cluster's port range, which determines the provider URL in its batches
+     * @param receiptKeys the keys in the simulated provider's log. Release 0.3.0's archive has neither of these two.
      */
     record Expectations(
             String clusterId,
@@ -42,7 +46,9 @@ final class CompatibilityArchiveWriter {
             JsonNode ledger,
             List<JsonNode> operatorActions,
             long openGapEpoch,
-            List<JsonNode> openGapPayouts) {}
+            List<JsonNode> openGapPayouts,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> basePorts,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> receiptKeys) {}
 
     private CompatibilityArchiveWriter() {}
 
@@ -54,8 +60,6 @@ final class CompatibilityArchiveWriter {
                 Scenario scenario = new Scenario(cluster, 7)) {
             JsonFiles.write(directory.resolve(EXPECTATIONS_FILE_NAME), createData(cluster, scenario));
         }
-        // The gateway is then the only source of the receipts in the open gap.
-        ClusterDirectory.deleteRecursively(new ClusterDirectory(directory).getDataDirectory(ClusterProcess.PROVIDER));
         writeArchive(directory, Path.of(arguments[0]));
         ClusterDirectory.deleteRecursively(directory);
     }
@@ -94,14 +98,17 @@ final class CompatibilityArchiveWriter {
         cluster.stallReplication(ReplicationScope.ofShard(OPEN_GAP_SHARD));
         Payroll gapPayroll = scenario.submitNewPayroll(PAYROLL_SIZE, OPEN_GAP_SHARD);
         scenario.awaitPaidOnce(gapPayroll);
+        ClusterSpec spec = new ClusterDirectory(cluster.getDirectory()).readSpec();
         Expectations expectations = new Expectations(
-                new ClusterDirectory(cluster.getDirectory()).readSpec().clusterId(),
+                spec.clusterId(),
                 sessionToken,
                 payouts,
                 api.get("/v1/gap-ledgers/" + ledgerId).requireSuccess(),
                 api.listAll("/v1/operator-actions"),
                 scenario.getShard(OPEN_GAP_SHARD).epoch(),
-                readPayouts(api, scenario.getKeys(gapPayroll)));
+                readPayouts(api, scenario.getKeys(gapPayroll)),
+                List.of(spec.basePort()),
+                listReceiptKeys(cluster));
 
         // Without coordinators nothing is promoted, so the gap stays open.
         terminateKind(cluster, ClusterProcess.COORDINATOR);
@@ -109,6 +116,12 @@ final class CompatibilityArchiveWriter {
         cluster.destroy(LocalCluster.getNodeName(OPEN_GAP_SHARD, 0));
         terminateKind(cluster, ClusterProcess.NODE);
         return expectations;
+    }
+
+    static List<String> listReceiptKeys(LocalCluster cluster) {
+        return cluster.createProviderApi().listAll("/v1/receipts").stream()
+                .map(receipt -> receipt.required("idempotency_key").asText())
+                .toList();
     }
 
     static List<JsonNode> readPayouts(ClusterApi api, List<String> keys) {

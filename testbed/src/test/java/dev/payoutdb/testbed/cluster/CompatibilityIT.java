@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import dev.payoutdb.testbed.cluster.CompatibilityArchiveWriter.Expectations;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
@@ -28,7 +29,7 @@ class CompatibilityIT extends AbstractClusterTest {
             List.of("idempotency_key", "account_id", "amount_minor", "currency", "destination", "reference");
 
     @ParameterizedTest
-    @ValueSource(strings = "0.3.0")
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
     void servesDataOfRelease(String version) throws IOException, InterruptedException {
         extractArchive(version);
         Expectations expected = JsonFiles.read(
@@ -36,6 +37,7 @@ class CompatibilityIT extends AbstractClusterTest {
         ClusterOptions options = createOptions().setShardCount(2);
         ObjectNode spec =
                 JsonFiles.MAPPER.valueToTree(ClusterSpec.create(options).markFormatted());
+        expected.basePorts().forEach(spec.putArray("earlier_base_ports")::add);
         new ClusterDirectory(directory)
                 .writeSpec(
                         JsonFiles.MAPPER.treeToValue(spec.put("cluster_id", expected.clusterId()), ClusterSpec.class));
@@ -113,9 +115,8 @@ class CompatibilityIT extends AbstractClusterTest {
                 "the pending payouts are paid",
                 () -> scenario.getClient().lookUpPayouts(pendingKeys).stream()
                         .allMatch(payout -> payout.orElseThrow().state().equals("paid")));
-        assertThat(cluster.createProviderApi().listAll("/v1/receipts"))
-                .extracting(CompatibilityIT::getKey)
-                .containsExactlyInAnyOrderElementsOf(pendingKeys);
+        assertThat(CompatibilityArchiveWriter.listReceiptKeys(cluster))
+                .containsExactlyInAnyOrderElementsOf(Iterables.concat(expected.receiptKeys(), pendingKeys));
     }
 
     private void extractArchive(String version) throws IOException {
