@@ -23,6 +23,8 @@ import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby applies its gap before the seal, and its ledger still lists all that replication never delivered. */
 class CatchUpTest extends Scenario {
@@ -325,7 +327,9 @@ class CatchUpTest extends Scenario {
         assertLedgerRecovered(List.of());
     }
 
-    @SeededTest
+    /** The simulated disk makes half of its slow fsyncs durable at once, so three seeds may all miss the case. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
     void keepsTheReplayPointWhenAPowerCutLeavesTheCaughtUpState(long seed) {
         start(seed, new ClusterConfig().set(Setting.STATE_GENERATION_BYTES, 1).set(Setting.STATE_FLUSH_POSITIONS, 1));
         List<String> keys = writeGap();
