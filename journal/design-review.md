@@ -106,3 +106,41 @@ before their fixes. The fifth was found by reading.
 Two recorders for one pull were reviewed by reasoning, and not modelled. A write needs the grant of each, so the attestation of either
 is as safe as that of a single recorder. A wrong guess was that one rejected payout at the head of a backlog would keep the circuit
 breaker open: the other 299 were paid.
+
+## Review of the catch-up, the partial failures and the CPU work
+
+A model that wrote none of it read the change since `1ccdbda6` as a diff. It looked first where the simulation cannot: the row cache, the copy of files,
+the router's shared connections and warm-up, the exit verdict, name resolution and the JVM options. It then read the protocol code, the SDK, `audit` and `pay`.
+It did not read the other commands, the console, the benchmarks, the manual or most new tests. A test failed for each fault before its fix.
+
+| Fault | Decision |
+|---|---|
+| The router answered `idempotency_conflict` with an unknown outcome if a later epoch could still overturn it. The SDK takes every conflict as `not_committed`. | The router refuses that write, and the retry gets the verdict. Changing the SDK would have left the released one wrong. The simulation checks `conflict-without-verdict`. |
+| A write that was in flight at a region's loss still named a dead primary for its claim, and the new primary waited 800 ms for that. The scripted test ran without delegated claims. With them, it paid 1,255 ms after the failure timeout, against its limit of 700 ms. | A primary does not ask a node in another site. The test runs both ways. |
+| Through a relay, a gateway's certificate could sign off a ledger, confirm a fence, resolve a payout or start a switchover. | A relay carries only payouts, pay runs, listings, cancellations and pauses. Signing each relayed message would remove those too, and was not built. |
+| A file copy that failed over 30 s after its last page could stop the node, because its directory was already staged or discarded. | A missing directory counts as empty. The test is at the store's level. |
+
+Three copies of the parsing of `process#index` became one, and one unused method was deleted. Of 120 pairs of similar code, the 45 longest were judged by their
+names and kinds, and none was merged. No file was split.
+
+| Assumption | Checked against | Result |
+|---|---|---|
+| A RocksDB checkpoint has the writes that bypassed its write-ahead log. | RocksDB's pull requests 13068 and 14931, and `StoreFilesTest` | Holds. The exception is a locked log, and nothing locks it. |
+| Netty reports a refused connection only in a `ConnectException`'s message. | `Errors.newConnectException0` | Holds. An unreachable host is another class, and so gives no exit verdict. |
+| `sun.net.inetaddr.stale.ttl` works as a system property. | The JDK's `InetAddressCachePolicy` | Holds, as the fallback of the security property. |
+| The row cache cannot report a stored row as absent. | Reading | Holds, because every failure is a miss. A stale row needs one key twice in one write, which the row tables exclude. |
+
+### Changed tests
+
+Reading a test's diff does not show that the product has changed under it. So each of the 152 mutants ran alone, against the scripted tests that should catch it.
+
+| Test or check | Comparison | Verdict |
+|---|---|---|
+| `commitsAWholeRecordWholeAfterTheSwitchIsTurnedOff`, unchanged | `whole-record-resend` survived. The change was not yet in force when the record was sent again. | Weaker. It now waits for that, and catches the mutant. |
+| Delegated claims in two of each scenario's three seeds | `replay-point-durability` survived, because only some seeds reach its case. | Weaker. That test has ten seeds, and catches the mutant. |
+| `installsNoSnapshotThatPrecedesADamagedAppliedChunk` damages a payout's row, not a random one | In both failing seeds the store could not be opened, and the bodies were still recovered. | As strict. The other case has its own test again. |
+| A simulated crash closes its connections | All 1,191 scripted cases with silent crashes | As strict. Only the three that time the exit verdict fail. |
+| `HealthIT` accepts `pending` or `uncertain` for a throttled payout | Reading. The test cannot control when the bank refuses. | Weaker. `RefusalTest` now requires `uncertain` after a written request. |
+| New faults change the sequence of `ChaosIT` | One run with the earlier list of faults, and with four loops in each router | It passed. |
+| `servesNoStaleCopyOfAGapAfterAPowerCutLosesItsReplacement` no longer requires that the ledger omits the payout | `stale-bodiless-log` is caught. | Weaker, and kept. A power cut can lose the replay point's advance, so a ledger can list a payout that the node had. |
+| The refusal tests moved to the simulation, `tryWrite` retries an immediate refusal, and the other changes of set-up | Reading, and their mutants | As strict. |
