@@ -88,6 +88,33 @@ class StateRepairTest extends Scenario {
     }
 
     @SeededTest
+    void skipsALaggingStandbyWhenItLeavesADamagedState(long seed) {
+        String key = startWithUnreadPayout(seed);
+        network.dropPackets(packet -> packet.isReplication() && packet.involves(standby.getName()));
+        awaitReceipts(List.of(writePayout()));
+        damagePayoutRow(firstPrimary, key);
+
+        awaitPromotionAfter(firstPrimary::verifyStore);
+
+        assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.SWITCHOVER);
+        assertThat(getNewestLedger().getKeys()).isEmpty();
+    }
+
+    @SeededTest
+    void leavesADamagedStateWithAGapWhenEveryFollowerLags(long seed) {
+        String key = startWithUnreadPayout(seed);
+        stallReplication();
+        String gapKey = writePayout();
+        awaitReceipts(List.of(gapKey));
+        damagePayoutRow(firstPrimary, key);
+
+        awaitPromotionAfter(firstPrimary::verifyStore);
+
+        assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.SWITCHOVER);
+        assertThat(getNewestLedger().getKeys()).containsExactly(gapKey);
+    }
+
+    @SeededTest
     void transfersNoUnchangedRowTwiceWhenTheSourceOfASnapshotDies(long seed) {
         start(seed, createEagerTrimming().set(Setting.PAGE_BYTES, 100));
         awaitReceipts(writePayouts(20));
@@ -133,6 +160,14 @@ class StateRepairTest extends Scenario {
     @SeededTest
     void recoversBodiesFromADamagedLogWhoseStateCannotBeOpened(long seed) {
         recoverBodiesAroundADamagedChunk(seed, true);
+    }
+
+    /** Returns the key of a payout whose row the primary does not read again. Reading a damaged row would stop it. */
+    private String startWithUnreadPayout(long seed) {
+        start(seed, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 1_000));
+        String key = writePayout();
+        cluster.runFor(OBSERVATION_MS);
+        return key;
     }
 
     private void recoverBodiesAroundADamagedChunk(long seed, boolean losesState) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The switchovers that a primary starts by itself: before it stops, from a damaged state, and to the preferred site. */
@@ -36,6 +36,7 @@ public final class AutomaticSwitchovers {
     private long returnRetryAtMs = ShardContext.NEVER_MS;
     private String returnFailure = "";
     private int failedReturnCount;
+    private boolean leavingDamagedState;
 
     public AutomaticSwitchovers(
             ShardContext context, Scope scope, Switchover switchover, FollowerTracker followers, WitnessQuorum quorum) {
@@ -85,19 +86,33 @@ public final class AutomaticSwitchovers {
                 .build();
     }
 
-    /** Offers the role to the first successor that can catch up from the log, or else to the most advanced one. */
+    /**
+     * Offers the role to each successor that can catch up from the log. If none takes it, the most advanced one copies its gap from the
+     * witnesses, because a damaged state cannot give a snapshot.
+     */
     public void leaveDamagedState(String reason) {
-        long basePosition = context.getLog().getBase().getPosition();
-        ToLongFunction<String> getPosition = node ->
-                Math.min(basePosition, followers.getReport(node).getDurable().getPosition());
-        getReachableSuccessors().max(Comparator.comparingLong(getPosition)).ifPresent(target -> {
-            if (getPosition.applyAsLong(target) < basePosition) {
-                // It needs a snapshot, which a damaged state cannot give.
-                switchover.offerWithGap(PromotionTrigger.DAMAGED_STATE, target, createAttribution(reason));
-            } else {
-                switchOver(PromotionTrigger.DAMAGED_STATE, target, reason, _ -> {});
-            }
-        });
+        if (leavingDamagedState) {
+            return;
+        }
+        leavingDamagedState = true;
+
+        offerInTurn(
+                PromotionTrigger.DAMAGED_STATE,
+                reason,
+                nodes -> nodes.filter(this::canCatchUpFromLog).findFirst(),
+                new HashSet<>(),
+                () -> {
+                    leavingDamagedState = false;
+                    // Under manual sign-off a gap stops payments, so lag alone is waited out.
+                    if (context.getTopology().isManualSignOff()
+                            && getReachableSuccessors().allMatch(this::canCatchUpFromLog)) {
+                        return;
+                    }
+                    getReachableSuccessors()
+                            .max(Comparator.comparingLong(this::getDurablePosition))
+                            .ifPresent(target -> switchover.offerWithGap(
+                                    PromotionTrigger.DAMAGED_STATE, target, createAttribution(reason)));
+                });
     }
 
     /**
@@ -105,27 +120,42 @@ public final class AutomaticSwitchovers {
      * first, so that latency and a pin stay as they are.
      */
     public void leaveForShutdown(Runnable onFailure) {
-        leaveForShutdown(new HashSet<>(), onFailure);
+        offerInTurn(
+                PromotionTrigger.SHUTDOWN,
+                "The primary is stopping",
+                nodes -> nodes.max(Comparator.comparing(followers::isEligible).thenComparing(context::isInOwnSite)),
+                new HashSet<>(),
+                onFailure);
     }
 
-    private void leaveForShutdown(Set<String> triedNodes, Runnable onFailure) {
+    /** {@code selectTarget} chooses among the reachable successors that are not in {@code triedNodes}. */
+    private void offerInTurn(
+            PromotionTrigger trigger,
+            String reason,
+            Function<Stream<String>, Optional<String>> selectTarget,
+            Set<String> triedNodes,
+            Runnable onFailure) {
+        Runnable offerToNext = () -> offerInTurn(trigger, reason, selectTarget, triedNodes, onFailure);
         if (switchover.isInProgress()) {
-            scope.schedule(RETURN_CHECK_INTERVAL_MS, () -> leaveForShutdown(triedNodes, onFailure));
+            scope.schedule(RETURN_CHECK_INTERVAL_MS, offerToNext);
             return;
         }
-        getReachableSuccessors()
-                .filter(node -> !triedNodes.contains(node))
-                .max(Comparator.comparing(followers::isEligible).thenComparing(context::isInOwnSite))
+        selectTarget
+                .apply(getReachableSuccessors().filter(node -> !triedNodes.contains(node)))
                 .ifPresentOrElse(
                         target -> {
                             triedNodes.add(target);
-                            switchOver(
-                                    PromotionTrigger.SHUTDOWN,
-                                    target,
-                                    "The primary is stopping",
-                                    _ -> leaveForShutdown(triedNodes, onFailure));
+                            switchOver(trigger, target, reason, _ -> offerToNext.run());
                         },
                         onFailure);
+    }
+
+    private long getDurablePosition(String follower) {
+        return followers.getReport(follower).getDurable().getPosition();
+    }
+
+    private boolean canCatchUpFromLog(String follower) {
+        return getDurablePosition(follower) >= context.getLog().getBase().getPosition();
     }
 
     private Stream<String> getReachableSuccessors() {
