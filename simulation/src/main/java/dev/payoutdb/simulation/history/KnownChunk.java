@@ -18,6 +18,7 @@ public final class KnownChunk {
     private final long createdAtNanos;
     private final List<LogRecord> records;
     private final Set<DiskId> bodyHolders = new LinkedHashSet<>();
+    private final Set<DiskId> unverifiedBodyHolders = new LinkedHashSet<>();
     private final Set<DiskId> truncatedWhileUncommitted = new LinkedHashSet<>();
 
     /** One disk of a process. The generation rises whenever the process loses data that it had fsynced. */
@@ -37,6 +38,25 @@ public final class KnownChunk {
     /** Returns the disks on which the bodies of this chunk were fsynced. */
     public Set<DiskId> getBodyHolders() {
         return bodyHolders;
+    }
+
+    /** Records that the index of a journal that was just opened on {@code disk} lists the bodies. A witness has not read them yet. */
+    void addIndexedBodyHolder(DiskId disk) {
+        if (bodyHolders.add(disk)) {
+            unverifiedBodyHolders.add(disk);
+        }
+    }
+
+    void addSyncedBodyHolder(DiskId disk) {
+        bodyHolders.add(disk);
+        unverifiedBodyHolders.remove(disk);
+    }
+
+    /** Withdraws {@code disk} if only its index listed the bodies, because the damage then precedes this generation. */
+    void recordUnreadable(DiskId disk) {
+        if (unverifiedBodyHolders.remove(disk)) {
+            bodyHolders.remove(disk);
+        }
     }
 
     /** Returns the disks whose log cut this chunk off before it was committed, and has not taken its bodies since. */

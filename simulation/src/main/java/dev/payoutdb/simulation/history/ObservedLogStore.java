@@ -51,7 +51,7 @@ final class ObservedLogStore implements LogStore {
         LogPoint coveredEnd = createdEnd;
         delegate.sync(() -> {
             syncedCreatedEnd = coveredEnd;
-            covered.forEach(chunk -> chunk.getBodyHolders().add(disk));
+            covered.forEach(chunk -> chunk.addSyncedBodyHolder(disk));
             onDurable.run();
         });
     }
@@ -105,7 +105,7 @@ final class ObservedLogStore implements LogStore {
             this.log = log;
             // Opening the journal made durable whatever an earlier incarnation had left unsynced.
             forEachChunkWithBodies(log.getBase().getPosition(), (_, known) -> {
-                known.getBodyHolders().add(disk);
+                known.addIndexedBodyHolder(disk);
                 // A power cut may have undone the truncation.
                 known.getTruncatedWhileUncommitted().remove(disk);
             });
@@ -136,6 +136,11 @@ final class ObservedLogStore implements LogStore {
 
         @Override
         public void replaceChunk(LogChunk chunk) {
+            if (!isNode && log.isDamagedAt(chunk.getFirstPosition())) {
+                monitor.getHistory(shard)
+                        .getChunk(Protos.createPoint(chunk.getEpoch(), chunk.getFirstPosition()))
+                        .recordUnreadable(disk);
+            }
             long position = chunk.getFirstPosition();
             if (log.isDamagedAt(position)) {
                 monitor.countPath(isNode ? "node.chunk-repaired" : "witness.chunk-repaired");
