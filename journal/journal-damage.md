@@ -55,4 +55,5 @@ The random simulation found damage that left no damaged chunk. A standby had sto
 replacements, so the journal showed the earlier version as intact and committed. The node applied it, and never served a read again, because no epoch start listed those payouts.
 
 Treating every chunk without bodies as damaged would discard a whole evidence-only witness, and the gaps that a node rightly has without bodies. So a node whose journal had unreadable entries
-marks only the committed ones that no epoch start lists. The ordinary repair then fetches them.
+marks only the committed ones that no epoch start lists. The ordinary repair then fetches them. The first version also marked chunks that were stored after the damage. A follower that
+restarted between a gap and its epoch start then gave up records that it had reported.

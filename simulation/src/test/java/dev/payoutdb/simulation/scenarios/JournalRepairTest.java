@@ -191,6 +191,34 @@ class JournalRepairTest extends Scenario {
         assertThat(standby.getNode().getState().getPayout(key).getBody()).isNotEqualTo(ByteString.EMPTY);
     }
 
+    @SeededTest
+    void keepsChunksWithoutBodiesThatItStoredAfterTheDamage(long seed) {
+        start(seed, createUnwrittenState().set(Setting.REMOTE_BODIES_ENABLED, 0).set(Setting.PAGE_BYTES, 1));
+        String oldKey = writePayout();
+        cluster.runFor(3_000);
+        flipBit(westReplica, oldKey);
+        restart(westReplica);
+        cluster.runFor(2_000);
+        long position = getChunk(writeUnsentGap(1).getFirst()).getFirstPosition();
+
+        // The replica commits the chunk without its bodies, and does not get the epoch start that lists it.
+        network.dropPackets(matchFrom(westReplica, MessageCase.FETCH)
+                .and(packet -> packet.envelope().getFetch().getCommitted().getPosition() >= position));
+        getWitness(Site.EAST).crash();
+        awaitPromotionAfter(firstPrimary::crash);
+        stall.remove();
+        runUntil(
+                "the replica applies the chunk",
+                () -> westReplica.getNode().getState().getHeader().getFirstBodilessPosition() != 0);
+        cluster.runFor(1_000);
+        List<Packet> repairReads = recordPackets(matchFrom(westReplica, MessageCase.CHUNK_READ));
+
+        restart(westReplica);
+        cluster.runFor(2_000);
+
+        assertThat(repairReads).isEmpty();
+    }
+
     @ParameterizedTest(name = "returnsAsFollower={0}")
     @ValueSource(booleans = {false, true})
     void keepsTheLastBodiesAfterANodesDamagedChunk(boolean returnsAsFollower) {

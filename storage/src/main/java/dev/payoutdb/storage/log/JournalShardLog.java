@@ -44,7 +44,7 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
     private long committedPosition;
     private ByteString metadata;
     private boolean inexact;
-    private boolean hasSkippedEntries;
+    private long skippedEndAddress;
     private long checkpointedDamageCount;
     private long checkpointAddress = -1;
     private long checkpointCopyAddress = Long.MAX_VALUE;
@@ -121,21 +121,19 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
         return inexact;
     }
 
-    /** Records that the replay skipped unreadable entries, also if a later checkpoint has made it exact. */
-    void recordSkippedEntries() {
-        hasSkippedEntries = true;
+    /** Records that the replay skipped unreadable entries before {@code address}, also if a later checkpoint has made it exact. */
+    void setSkippedEndAddress(long address) {
+        skippedEndAddress = address;
     }
 
     @Override
     public void invalidateBodilessChunks(long afterPosition, long endPosition) {
-        if (!hasSkippedEntries) {
-            return;
-        }
+
         long position = findEndOfWholeChunks(afterPosition, endPosition);
         while (position < endPosition) {
             ChunkRun run = index.getRun(index.findRun(position + 1));
             long lastPosition = Math.min(run.lastPosition(), endPosition);
-            if (!run.isDamaged()) {
+            if (!run.isDamaged() && run.address() < skippedEndAddress) {
                 index.putRun(ChunkRun.createDamaged(run.epoch(), position + 1, lastPosition));
             }
             position = findEndOfWholeChunks(lastPosition, endPosition);

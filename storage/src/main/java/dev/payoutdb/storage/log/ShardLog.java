@@ -45,7 +45,7 @@ public interface ShardLog {
     boolean mayHaveLostChanges();
 
     /**
-     * If the journal had unreadable entries at its open, marks the chunks without bodies in {@code (afterPosition, endPosition]} as damaged.
+     * Marks as damaged the chunks without bodies in {@code (afterPosition, endPosition]} that precede entries which the open could not read.
      * Those entries may have been their replacements.
      */
     void invalidateBodilessChunks(long afterPosition, long endPosition);

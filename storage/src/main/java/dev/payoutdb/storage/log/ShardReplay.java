@@ -29,7 +29,10 @@ final class ShardReplay {
     private long committedPosition;
     private ByteString metadata;
     private boolean inexact;
-    private boolean hasSkippedEntries;
+
+    /** The address of the first entry after the last skipped one, or 0 if none was skipped. */
+    private long skippedEndAddress;
+
     private boolean hasUnknownEpochs;
 
     /** The records after this position are not known to continue those up to it, because a truncation may be lost. */
@@ -53,7 +56,7 @@ final class ShardReplay {
 
     /** Notes that entries are missing at this point. */
     void skipEntries() {
-        hasSkippedEntries = true;
+        skippedEndAddress = Long.MAX_VALUE;
         inexact = true;
     }
 
@@ -74,6 +77,7 @@ final class ShardReplay {
     }
 
     void applyEntry(Entry entry, long address, long mergeAddress) {
+        skippedEndAddress = Math.min(skippedEndAddress, address);
         switch (entry.type()) {
             case APPEND ->
                 appendChunk(ChunkRun.describeChunk(entry.parsePayload(LogChunk.parser()), address), mergeAddress);
@@ -112,9 +116,7 @@ final class ShardReplay {
                 shard, index.getBase(), index.getEnd(), Math.min(committedPosition, index.getEndPosition()), metadata);
         JournalShardLog log =
                 new JournalShardLog(context, checkpoint, index, inexact || index.getEndPosition() < endPosition);
-        if (hasSkippedEntries) {
-            log.recordSkippedEntries();
-        }
+        log.setSkippedEndAddress(skippedEndAddress);
         return log;
     }
 
