@@ -365,3 +365,52 @@ before we saw that. By the nodes' logs, the ledgers were reconciled 5.6 to 6.8 s
 ## Not measured
 
 One hot shard on separate machines, and the 10 minutes at peak on a later build than `7ac884b`.
+
+## 40 shards with the catch-up
+
+Runs A and B had 130 machines with 580 cores: 80 of 4 cores for the nodes, 12 witnesses, five gateways of which three were in central, 16 routers with two loops in
+each region, and the bank. Each east router shared its machine with a generator: `bench load --url ... --generator-count 16 --threads 2 --connections 4096 --receipts-by-key`.
+A death was a packet filter and SIGKILL, at a set time on each machine's own clock. The last heartbeats came 30 to 170 ms after that time, and all figures count from it.
+A probe submitted one payout for each shard 80 ms later. Percentiles are those of the median second of the median generator, which hides rare stalls.
+
+Both runs lost the preload's history, so the 30 million preloaded payouts were checked only by the bank's counts, and reads by key named only later payouts.
+In A, our paused outboxes outlasted the generators' timeout. In B, two shards were late, as described below.
+
+| | A, on `5839e0c` | B, on `9a42f04` |
+|---|---|---|
+| Moves of a primary without a fault | 10 | 0 |
+| Cores for each shard | 1.72 | 1.81 |
+| Of those: east routers; primary; two near followers; two far ones; witnesses | 0.55; 0.33; 0.52; 0.15; 0.08 | 0.59; 0.39; 0.46; 0.19; 0.09 |
+| Acknowledgement p50, p99, without lag | 61, 96 ms | 58, 98 ms |
+| The same with every follower stalled | 67, 108 ms | 60, 117 ms |
+| `benchmarks/round-trips`: p50, p99 over 40 to 45 s | 53, 95 ms | 49, 84 ms |
+| The region: shards that failed over, and their entries | 35; 2,001,047 | 40; 2,097,457 |
+| A new receipt: first, median and last shard | 2.3, 2.9, 4.5 s | 2.5, 3.7, 8.7 s |
+| Payouts checked by key; violations | 3,900,406; 0 | 5,441,367; 0 |
+
+Neither CPU sample is clean. A's began 24 s into the warm-up, and B's while two shards drained a backlog. The tunnels and the generators are not counted.
+
+**The tail is mostly the machines'.** A bare commit had a p99 of 39 to 45 ms, and a batch waits twice for the slowest of 20. In A, the mean delay of an event loop was 0.35 ms on
+the primaries, 0.27 ms on the witnesses and 1.6 ms on the routers. The median machine's longest delay was 7, 5 and 60 ms. So the product's largest stalls are the routers'.
+A million-row `pay` on top of the load raised the p99 to 717 ms in B.
+
+**Single deaths in A,** with gaps of 50,264 to 58,286 from the steady load:
+
+| Seconds from the death | Detected | Sealed | Gap copied | Signed off | A new receipt |
+|---|---|---|---|---|---|
+| Three crashes | 0.08 to 0.13 | 0.30 to 0.37 | 0.72 to 0.83 | 1.80 to 2.07 | 2.10, 2.53, 2.64 |
+| Two silent deaths | 1.24 to 1.25 | 1.36 to 1.38 | 1.36 to 1.38 | 1.96, 2.21 | 2.32, 2.52 |
+
+A crash is no faster than a silent death here. Both wait for the standby to apply the gap, which takes 1.7 to 2.0 s on these machines. The silent death hides part of that in its timeout.
+
+**Why B's region was slow.** Ten shards signed off after 5.6 to 7.7 s. In the four whose logs we read, the cross-check took 3.0 to 3.6 s, and the sending gateway reported a stalled
+event loop. No digest differed. We infer that the gateway, which computes the digests of 2 million receipts on request, missed the 2 s timeout, so that those shards read every receipt instead.
+Storing each batch's digest with its receipts should remove that, and is untried.
+
+**A's ten moves** came at the start and under the bulk load. [Degraded primaries](degraded-primaries.md) has the fix, which B confirms.
+
+**A shard can chase the end of the bank's log.** In B the preload began 12 s after the cluster's first start. Two shards had not finished their first read of the log, and so sent nothing.
+The others then added about 250,000 receipts a second, while the read advanced by 70,000 a second. Those two began to pay about 8 minutes late, by themselves, and `status` named the cause.
+At 12,000 payouts a second the read would catch up at once. Ending the read at the log's length at its start needs an operation that the provider's interface lacks.
+
+**Delivery.** In A, paused outboxes held 30 million payouts. In the nine intervals of 4 s that followed the first, 366,000 to 462,000 a second reached the bank, with a median of 425,000.
