@@ -25,7 +25,17 @@ The primary times one commit at a time. The rate starts at 3,000 records a secon
 10% and 1 ms longer than before the catch-up. By arithmetic, 3 minutes then take about 4 s where nothing slows, and about 35 s at the minimum. A shard without new payouts, and a
 follower under a second behind, have no limit. Witnesses hold the records meanwhile, so a slower catch-up risks no data.
 
-`CatchUpRateTest` and `ReplicationRateTest` check the control loop. Its effect on the p99 was not measured when it was written.
+`CatchUpRateTest` and `ReplicationRateTest` check the control loop.
+
+One run of `bench load --duration 225 --stall-at 10 --stall-for 180` measured it at commit 8c62386, with 2 shards and no preloaded accounts. The machine had 32 idle vCPUs and 1.2 s of vCPU wait.
+That is easier than the machines above, and there was no run without the limit, so it does not show how much the limit helps.
+
+| Second after the stall | 1 | 2 | 3 | 4 | 5 | 6 to 35 |
+|---|---|---|---|---|---|---|
+| Acknowledgement p99 in ms; 52 before the stall | 51 | 58 | 61 | 66 | 52 | 45 to 53 |
+| Largest reported lag in s, rounded down; 0 before the stall | 180 | 181 | 182 | 55 | 1 | 1 |
+
+**The reported lag did not return to under 1 s,** so the benchmark printed no `seconds_until_current`. Routing was normal after 5 s. The cause is not known.
 
 ## A slow link stalls the followers
 

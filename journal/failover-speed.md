@@ -387,3 +387,31 @@ One run each on the idle machine, in ms. The two middle columns are from the nod
 - **A silent death is limited by cold code.** It is 356 ms above its floor, of which about 290 lie after the seal.
 - **A standby that has applied little is slower.** Without the preload, the same gap took twice as long in one run, probably because the compiler had not finished with that path.
 - **The second death came after 15.6 s, not 10,** because the benchmark first read the bank's 800,000 receipts. It now reads them after both deaths.
+
+## Alternating runs against 0.3.0
+
+`bench failover --shards 1 --connections 1024 --warm-up 10 --preload` ran on one idle machine, in the order below. Release 0.3.0 (5eb0dfb) has no `--crash`, so for its crashes
+`FailoverBenchmark` was changed to use `Death.RESET`. The last three rows ran later, on another machine of the same type. Every run passed the history check, and left no entry `unresolved` or `uncertain`.
+
+Times are in ms. The steady p50 is that of the median second among the last five of the warm-up. Memory peaks are measured from the end of the warm-up.
+
+| Case | Commit | Paying again | Signed off | p50 while the gap grows | Steady p50 | Preload, payouts/s | Node, gateway peak in MiB | vCPU wait in s |
+|---|---|---|---|---|---|---|---|---|
+| Crash | 5eb0dfb | 2,491 | 2,202 | 578 | 33.0 | 25,772 | 582, 401 | 15.2 |
+| Crash | 4ace345 | 1,031 | 832 | 156 | 38.7 | 24,408 | 497, 447 | 1.3 |
+| Silent | 5eb0dfb | 2,393 | 2,264 | 463 | 32.5 | 31,774 | 593, 431 | 0.6 |
+| Silent | 4ace345 | 1,887 | 1,634 | 145 | 42.5 | 22,869 | 504, 443 | 3.5 |
+| Crash | 5eb0dfb | 2,666 | 2,392 | 573 | 33.0 | 30,354 | 574, 409 | 5.8 |
+| Crash | 4ace345 | 959 | 737 | 128 | 39.2 | 23,443 | 496, 449 | 4.8 |
+| Silent | 5eb0dfb | 2,553 | 2,109 | 561 | 32.6 | 31,951 | 582, 391 | 1.1 |
+| Silent | 4ace345 | 1,767 | 1,562 | 128 | 38.4 | 23,407 | 502, 455 | 1.2 |
+| Crash | 5eb0dfb | 2,515 | 2,252 | 455 | 32.8 | 31,449 | 598, 415 | 1.4 |
+| Crash | 4ace345 | 1,095 | 887 | 112 | 39.4 | 23,282 | 496, 443 | 1.4 |
+| Silent | 5eb0dfb | 2,435 | 2,172 | 410 | 32.5 | 27,773 | 595, 390 | 4.0 |
+| Silent | 4ace345 | 1,851 | 1,596 | 118 | 40.2 | 20,844 | 497, 441 | 16.4 |
+| Two silent deaths, 10.3 s apart | 8c62386 | 1,791 and 1,700 | 1,586 for the first | 116 and 183 | | 26,117 | 509, 452 | 0.9 |
+| Silent, 1,400 ms timeout | 8c62386 | 2,014 | 1,800 | 114 | | 23,345 | 498, 448 | 0.3 |
+| Crash | 8c62386 | 801 | 626 | 123 | | 26,480 | 488, 447 | 0.2 |
+
+The crashes differ mainly between the gap's copy and the sign-off, which took 307 to 535 ms. The preload is 24% slower than in 0.3.0, and these runs do not show why.
+The steady p50 is 6 to 7 ms higher. By calculation, the longer commit interval explains about 5 ms of that.

@@ -57,8 +57,11 @@ its three pairs in ms, without and with a backup. The rows ran on different mach
 |---|---|---|---|---|
 | Pages of 256 KiB, 20 MiB/s (b3a3639) | 34.8/34.6, 33.5/33.8, 33.0/34.0 | 48.4/53.8, 39.4/45.8, 38.4/48.1 | 33 to 34 s | 146 s |
 | Pages of 32 KiB, 3 ms apart, 10 MiB/s, with the fix below | 32.5/41.0, 40.2/32.8, 32.1/32.5 | 38.1/80.9, 55.6/50.7, 36.6/37.6 | 65 to 69 s | 202 s |
+| The same pages, at 8c62386 | 40.2/41.2, 40.2/41.0, 40.2/40.2 | 51.2/51.7, 49.7/50.4, 50.9/49.9 | 62 to 66 s | 2.4 s |
 
-In the last pair the rise of p99 fell from 25% to 3%, while p99.9 still went from 40 to 86 ms. One pair does not prove a gain. The second run's slow period includes a
+The third run had a quiet host, and meets the goal in each pair. Its p99.9 was 56.6/65.5, 52.0/59.9 and 53.8/65.3. Its baseline is about 8 ms slower than the earlier ones, which makes the ratio easier to meet.
+
+In the second run's last pair, the rise of p99 fell from 25% to 3%, while p99.9 still went from 40 to 86 ms. One pair does not prove a gain. The second run's slow period includes a
 baseline, which points to the host, but the host's load was recorded only for the whole run.
 
 Small pages shorten each task of the router's loop, and cost more in all. For 101 MB on a busy machine, the loop used 2.1, 0.39 and 0.42 CPU seconds in three successive

@@ -49,6 +49,7 @@ On real processes (`bench routing --shards 4 --reads-per-shard 0`), the first ro
 single runs on 32 vCPUs at load averages of 104 and 73, where local writes took 82 and 66 ms instead of 34, so they overstate the gain. A third run
 at a load of 141 gave 245 ms with delegation. The second row was 197 / 533 without and 127 / 156 with it, at loads of 76 and 62 and with C1 only.
 Six alternating runs on a separate machine gave nothing, because each exceeded its timeout of 60 s.
+On an idle machine at commit 8c62386, one run each gave 205.8 / 216.1 and 111.1 / 124.4, with 2.0 and 1.0 s of vCPU wait. Local writes took 42.8 ms.
 
 For a repeated account, the first payout now waits up to 500 ms for the account's other claims, and all leave in one message. The reply waits for the slowest item
 anyway. The alternative was to send each at once with the key of its predecessor, which needs a new rule on the primary.
