@@ -35,7 +35,8 @@ That is easier than the machines above, and there was no run without the limit, 
 | Acknowledgement p99 in ms; 52 before the stall | 51 | 58 | 61 | 66 | 52 | 45 to 53 |
 | Largest reported lag in s, rounded down; 0 before the stall | 180 | 181 | 182 | 55 | 1 | 1 |
 
-**The reported lag did not return to under 1 s,** so the benchmark printed no `seconds_until_current`. Routing was normal after 5 s. The cause is not known.
+**The reported lag did not return to under 1 s,** so the benchmark printed no `seconds_until_current`. Routing was normal after 5 s. The probable cause is the measure: a follower
+without reads proves its freshness only once a second, so it reports up to 1 s plus a round trip even when it is current. The run did not record positions, which would confirm that.
 
 ## A slow link stalls the followers
 
