@@ -119,6 +119,7 @@ It did not read the other commands, the console, the benchmarks, the manual or m
 | A write that was in flight at a region's loss still named a dead primary for its claim, and the new primary waited 800 ms for that. The scripted test ran without delegated claims. With them, it paid 1,255 ms after the failure timeout, against its limit of 700 ms. | A primary does not ask a node in another site. The test runs both ways. |
 | Through a relay, a gateway's certificate could sign off a ledger, confirm a fence, resolve a payout or start a switchover. | A relay carries only payouts, pay runs, listings, cancellations and pauses. Signing each relayed message would remove those too, and was not built. |
 | A file copy that failed over 30 s after its last page could stop the node, because its directory was already staged or discarded. | A missing directory counts as empty. The test is at the store's level. |
+| Seed 3041641: a deposed primary's lookup found the receipt of its successor's resend. It reported a false refusal to the gateways, which stopped resends on every shard. | A primary sends only a committed `false_refusal_version`. |
 
 Three copies of the parsing of `process#index` became one, and one unused method was deleted. Of 120 pairs of similar code, the 45 longest were judged by their
 names and kinds, and none was merged. No file was split.
@@ -144,3 +145,4 @@ Reading a test's diff does not show that the product has changed under it. So ea
 | New faults change the sequence of `ChaosIT` | One run with the earlier list of faults, and with four loops in each router | It passed. |
 | `servesNoStaleCopyOfAGapAfterAPowerCutLosesItsReplacement` no longer requires that the ledger omits the payout | `stale-bodiless-log` is caught. | Weaker, and kept. A power cut can lose the replay point's advance, so a ledger can list a payout that the node had. |
 | The refusal tests moved to the simulation, `tryWrite` retries an immediate refusal, and the other changes of set-up | Reading, and their mutants | As strict. |
+| `ObservedLogStore` withdraws a witness's body that was credited only from its index, once it is replaced as damaged | Reading | A narrow relaxation, and kept. It has no scripted test. |

@@ -123,6 +123,29 @@ class RefusalTest extends Scenario {
     }
 
     @SeededTest
+    void keepsResendingAfterADeposedPrimaryFindsTheReceiptOfAResend(long seed) {
+        start(seed, createConfig().setShardCount(1));
+        String primaryName = firstPrimary.getName();
+        PacketFilter lookups = network.holdPackets(matchFrom(firstPrimary, MessageCase.RECEIPT_READ)
+                .and(packet -> packet.envelope().getReceiptRead().hasLookup()));
+        String key = writeThrottledPayout(0);
+        awaitMatch(lookups);
+        PacketFilter partition = network.dropPackets(
+                packet -> List.of(packet.source(), packet.destination()).contains(primaryName)
+                        && !packet.envelope().hasReceiptRead()
+                        && !packet.envelope().hasReceiptPage()
+                        && !packet.envelope().hasBatchQuery());
+        runUntil("the next primary resends the payout", () -> bank.findReceipt(key) != null);
+
+        lookups.remove();
+        cluster.runFor(1_000);
+        partition.remove();
+        cluster.runFor(3_000);
+
+        awaitState(writeThrottledPayout(0), PayoutState.PAID);
+    }
+
+    @SeededTest
     void resendsAgainOnceTheTrustVersionIsRaised(long seed) {
         start(seed, createConfig());
         awaitState(writeFalselyRefusedPayout(0), PayoutState.PAID);

@@ -131,13 +131,17 @@ final class RefusalVerifier {
     /** Commits the {@code false_refusal_version} of {@code gateway} if it is higher, and sends this shard's if it is lower. */
     void exchangeFalseRefusalVersion(String gateway, long gatewayVersion) {
         raiseFalseRefusalVersion(gatewayVersion);
-        if (gatewayVersion < getFalseRefusalVersion()) {
+        if (gatewayVersion < getCommittedFalseRefusalVersion()) {
             sendFalseRefusalVersion(gateway);
         }
     }
 
     private long getFalseRefusalVersion() {
-        return Math.max(appendedFalseRefusalVersion, state.getHeader().getFalseRefusalVersion());
+        return Math.max(appendedFalseRefusalVersion, getCommittedFalseRefusalVersion());
+    }
+
+    private long getCommittedFalseRefusalVersion() {
+        return state.getHeader().getFalseRefusalVersion();
     }
 
     private void raiseFalseRefusalVersion(long version) {
@@ -153,7 +157,7 @@ final class RefusalVerifier {
                 context.createMessage()
                         .setBatchQuery(BatchQuery.newBuilder()
                                 .setEpoch(commitLog.getEpoch())
-                                .setFalseRefusalVersion(getFalseRefusalVersion())));
+                                .setFalseRefusalVersion(getCommittedFalseRefusalVersion())));
     }
 
     private boolean areRefusalsTrusted() {
@@ -311,7 +315,9 @@ final class RefusalVerifier {
                         "The provider refused a request, but has receipt_id={} for it. Refused payouts are no longer sent again.",
                         receipt.getReceiptId());
                 raiseFalseRefusalVersion(context.getSetting(Setting.REFUSAL_TRUST_VERSION));
-                context.getProcessNames(ProcessKind.GATEWAY).forEach(RefusalVerifier.this::sendFalseRefusalVersion);
+                // A deposed primary finds the receipts of its successor's resends. It cannot commit that finding.
+                commitLog.awaitAllApplied(() -> context.getProcessNames(ProcessKind.GATEWAY)
+                        .forEach(RefusalVerifier.this::sendFalseRefusalVersion));
             }
         }
 
