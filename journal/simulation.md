@@ -377,3 +377,19 @@ The last run repeats the seeds that found the faults, so it shows that those are
 
 Of 103 mutants on `a4124162`, `batch-deadline` survived. Its test dropped every message to the gateway, which now included the write
 grant, so the gateway could not send in any case. With the grants let through, the mutant fails it.
+
+## New seeds after the catch-up
+
+Each range was new, and a seed repeats only on its commit.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `f47c76d` | About 35,000 from 2,000,000 | 6, all fixed |
+| `ed8693b` | 100,000 from 3,000,000 | 6: four faults of the product and one wrong check are fixed, and 3047146 is open |
+| `61a01b3` | About 99,000 from 4,000,000; two of 96 parts did not finish | 3 |
+
+| Seed | Failure | What we know |
+|---|---|---|
+| 3047146, 4010906 | No shard's fence could be confirmed within 60 s | In the first, a restore was followed by two power cuts of the cluster, and no node started a candidacy. |
+| 4062659 | A shard did not pay a key within 60 s | |
+| 4097380 | A node with another cluster's disk replied to a read, with `TOKEN_NOT_REACHED` and no data | Two witnesses had that cluster's disks at different times. We infer that a replayed old packet of one, with the other's answer, made the quorum that confirms a node's history. Counting only replies to the node's own recent queries should fix it. |
