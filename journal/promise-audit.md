@@ -21,11 +21,11 @@ has exactly its payouts; a ledger omits what the new primary had applied; a payo
 
 ### On one machine
 
-Ten scenarios were added to the earlier 20. Each has one or two shards, and a few hundred payouts a second. The first three use the default failure timeout, and all others 3 s.
+Nine scenarios were added to the earlier 20. Each has one or two shards, and a few hundred payouts a second. The first three use the default failure timeout, and all others 3 s.
 
 | Scenario | Faults, and what must hold beside the checks |
 |---|---|
-| Moves | Crashes, returns, SIGTERM, switchovers and pauses, with up to 4,000 single reads a second on each router |
+| Moves | Crashes, returns, SIGTERM, switchovers and pauses, with about 2,000 single reads a second on each router |
 | Degraded primaries | A slow disk, a slow link with a gap, and cuts from the gateways and the witnesses. The role must move. |
 | Relays | The regions are cut apart, and the relay is killed and paused. Then a shard and a witness quorum are paused. No `not_committed` write may be stored. |
 | One altered receipt | Four gaps: an old batch, a reply in flight, a restarted standby, and restarted gateways. That key alone must block the sign-off. |
@@ -33,6 +33,23 @@ Ten scenarios were added to the earlier 20. Each has one or two shards, and a fe
 | File copies | A rebuilt node is promoted, and every key is replayed. `audit` must find a planted duplicate only within its time range. |
 | Largest payouts | 8 KiB and about 100 million dollars each, through a crash and a region's loss |
 | Full disks, in two scenarios | Those of a primary; a witness, a coordinator and the standby; two gateways; all witnesses; all nodes; and all processes. `status` must name each. |
+
+**Result at `cf64ac38`.** 28 of the 29 scenarios passed, with 550,432 acknowledged keys and 119 promotions. The other failed in its own setup, before its fault.
+
+| Promise | Evidence |
+|---|---|
+| P1, and exact ledgers | 659,956 acknowledgements; 161 ledgers with 129,359 entries |
+| P2, and one payment for each wage | 533,351 keys at the bank, 530,661 wages and 22,315 replacement chains. Only a dropped request was resent, as `provider_request_bound_ms` permits. |
+| P3 | 448,143 answers against a session, and 1,204,184 against a staleness budget |
+| P4, and pauses | 529,433 creations, 531,923 arrivals and 69,357 paused payouts. Each of the four altered receipts blocked its sign-off. |
+| Cancellations hold | 1,789 acknowledged for payouts, and 207 for pay runs |
+| The change feed, pay run totals and time ranges | 553,498 final states, 473 runs and 105 exports |
+| `status` is true | 693 reports of a dead process, 80 of a write outage, 3,023 payout counts and 2,116 owed totals |
+
+833 unsent payouts became `uncertain`: 810 where the bank dropped or rejected requests, and 23 after SIGKILL of all processes.
+
+**Result at `61a01b3b`,** after two fixes for damaged stores. 14 scenarios were run, with 255,485 wages, and nobody was paid twice. 12 passed, including the one
+whose setup had failed. The other two failed with the two open findings below. No later commit was audited.
 
 ### On separate machines
 
@@ -48,13 +65,16 @@ power loss of all machines. 164 unsent payouts became `uncertain`, as documented
 | Finding | Outcome |
 |---|---|
 | A declined or cancelled payout near 8 KiB could not be reissued, because the replacement's keys exceeded the limit. | Fixed in `553d5db6` |
-| After a restore, a cancelled pay run whose payouts had all reached the bank no longer existed. Cancelling it again got 404, so a later payout of that run would be paid. | Open |
+| After a restore, a cancelled pay run whose payouts had all reached the bank no longer existed. Cancelling it again got 404, so a later payout of that run would be paid. | **Open,** and documented as a limit of restores. The check is unchanged, and failed again at `61a01b3b`. |
+| In one of three upgrade runs, one bulk resolution of 28 uncertain payouts had no effect, within 5 s of an automatic return. The client neither recorded the reply nor retried. | **Open;** the cause is unknown. The payouts stayed `uncertain` and unsent, and `status` said so. The same request succeeded after a restart. |
 
-Three checks were corrected after they had failed:
+Five checks were corrected after they had failed. A second model found the first four strict, but saw two of them only in their final form. Nobody else has read the fifth.
 
 - The new session check compared the items of one bulk reply with each other. A token covers only earlier replies.
 - One scenario destroys east and gives a witness an old disk. The faster failover now copied the gap before that witness was killed, so no history was lost. The witness is now killed first.
 - The report of `audit` was parsed without CSV quoting.
+- The check of large reissues also counted correct refusals of payouts that already had a replacement.
+- The scenario that damages every node found no table file after 12 s on a loaded machine. It now waits for one.
 
 On separate machines, the client failed with an error of its own after the load had ended. The final state was then read from the same cluster, with the saved record
 and bank log. The first feed reader's record was checked for 172,474 payouts that had settled by then.
