@@ -358,7 +358,8 @@ final class Primary implements NodeRole, WitnessRetention {
 
     @Override
     public boolean awaitsBodiesFromPeers(WitnessLink witness) {
-        if (!context.areRemoteBodiesEnabled()) {
+        // After a forced failover or a restore, no later candidate has a seal quorum until two witnesses are admitted.
+        if (!context.areRemoteBodiesEnabled() || EpochStarts.skipsSealQuorum(leadership.epochStart())) {
             return false;
         }
         if (!isActive()) {

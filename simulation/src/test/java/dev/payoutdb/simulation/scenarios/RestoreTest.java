@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
@@ -21,6 +22,7 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
@@ -222,6 +224,32 @@ class RestoreTest extends ForcedScenario {
                 "the follower replaces its state",
                 () -> eastReplica.getNode().getState().isReadable()
                         && eastReplica.getNode().getState().findPayout(lostKey) == null);
+    }
+
+    @SeededTest
+    void failsOverAfterARestoreWhileTheBodySearchIsUnfinished(long seed) {
+        start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        PacketFilter stall = stallReplication();
+        String key = writeUnsentPayout(createRequest());
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::destroy);
+        stall.remove();
+        awaitSignOff();
+        cluster.reloadTopology(new ClusterConfig());
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(readPayout(key).getGapStatus()).isEqualTo(GapStatus.UNRESOLVED);
+
+        ShardBackup.restoreCluster(cluster, List.of(createBackup(0)));
+        cluster.healAll();
+        PacketFilter search = network.dropPackets(Scenario::isBodyRead);
+        awaitRestoreEpochs();
+        awaitPromotionAfter(cluster.getPrimary(0)::crash);
+
+        search.remove();
+        cluster.runFor(1_000);
+        getModel().getLedgers().values().stream()
+                .filter(LedgerModel::isForced)
+                .forEach(ledger -> operator.confirmFence(0, ledger.getEpoch()));
     }
 
     @SeededTest
