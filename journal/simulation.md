@@ -385,11 +385,11 @@ Each range was new, and a seed repeats only on its commit.
 | Commit | Seeds | Failures |
 |---|---|---|
 | `f47c76d` | About 35,000 from 2,000,000 | 6, all fixed |
-| `ed8693b` | 100,000 from 3,000,000 | 6: four faults of the product and one wrong check are fixed, and 3047146 is open |
+| `ed8693b` | 100,000 from 3,000,000 | 6, all fixed: five in the product, and one in a check |
 | `61a01b3` | About 99,000 from 4,000,000; two of 96 parts did not finish | 3 |
 
 | Seed | Failure | What we know |
 |---|---|---|
-| 3047146, 4010906 | No shard's fence could be confirmed within 60 s | In the first, a restore was followed by two power cuts of the cluster, and no node started a candidacy. |
-| 4062659 | A shard did not pay a key within 60 s | |
-| 4097380 | A node with another cluster's disk replied to a read, with `TOKEN_NOT_REACHED` and no data | Two witnesses had that cluster's disks at different times. We infer that a replayed old packet of one, with the other's answer, made the quorum that confirms a node's history. Counting only replies to the node's own recent queries should fix it. |
+| 3047146, 4010906 | No shard's fence could be confirmed within 60 s | Fixed in `f906030`. Witnesses were admitted too late after a restore or a forced failover. |
+| 4062659 | A shard did not pay a key within 60 s | Open. It reread two providers' logs at 10 receipts a page. We did not trace why it repeats passes. |
+| 4097380 | A node with another cluster's disk replied to a read, with `TOKEN_NOT_REACHED` and no data | Open. Two witnesses had that cluster's disks at different times. We infer that a replayed old packet of one, with the other's answer, made the quorum that confirms a node's history. Counting only replies to the node's own recent queries should fix it. |
