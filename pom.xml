@@ -5,7 +5,7 @@
 
   <groupId>dev.payoutdb</groupId>
   <artifactId>payoutdb</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A sharded payout database with asynchronous replication and an exact gap ledger.</description>
 
@@ -212,6 +212,13 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- @ExpectedToFail marks the test of each known issue. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

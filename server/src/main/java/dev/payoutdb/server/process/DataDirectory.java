@@ -40,8 +40,8 @@ final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String IDENTITY_FILE_NAME = "identity.properties";
     private static final String VERSION_FIELD = "format_version";
-    private static final String FORMAT_VERSION = "2";
-    private static final String PREVIOUS_FORMAT_VERSION = "1";
+    private static final String FORMAT_VERSION = "3";
+    private static final Set<String> EARLIER_FORMAT_VERSIONS = Set.of("1", "2");
 
     private static final Set<String> IGNORED_NAMES = Set.of("LOCK", "lost+found");
 
@@ -125,7 +125,7 @@ final class DataDirectory implements AutoCloseable {
                     .formatted(path, IDENTITY_FILE_NAME));
         }
         Properties stored = readIdentity(path);
-        stored.replace(VERSION_FIELD, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION);
+        EARLIER_FORMAT_VERSIONS.forEach(version -> stored.replace(VERSION_FIELD, version, FORMAT_VERSION));
         identity.forEach((field, expected) -> {
             if (!expected.equals(stored.getProperty(field))) {
                 throw new ConfigurationException("The data directory %s has %s=%s, but this process has %s=%s"

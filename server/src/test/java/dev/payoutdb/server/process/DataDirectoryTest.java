@@ -121,11 +121,13 @@ class DataDirectoryTest {
         Path identityFile = path.resolve("identity.properties");
         String identity = Files.readString(identityFile);
 
-        Files.writeString(identityFile, identity.replace("format_version=2", "format_version=1"));
-        openDirectory(topology, "node-0-0").close();
-        assertThat(identityFile).content().contains("format_version=2");
+        for (int version = 1; version <= 2; version++) {
+            Files.writeString(identityFile, identity.replace("format_version=3", "format_version=" + version));
+            openDirectory(topology, "node-0-0").close();
+            assertThat(identityFile).content().contains("format_version=3");
+        }
 
-        Files.writeString(identityFile, identity.replace("format_version=2", "format_version=3"));
-        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("has format_version=3");
+        Files.writeString(identityFile, identity.replace("format_version=3", "format_version=4"));
+        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("has format_version=4");
     }
 }
