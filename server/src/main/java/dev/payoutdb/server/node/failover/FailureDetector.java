@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
@@ -371,6 +372,7 @@ public final class FailureDetector {
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
                 .setTrigger(plan.trigger())
+                .setRulesVersion(ShardState.RULES_VERSION)
                 .setHistory(context.historyGuard().proposeHistory())
                 .setOldPrimary(
                         survey.getHighestPromise().getEpoch() > 0

@@ -134,14 +134,14 @@ final class PayoutResultMigration {
         return stored == null ? null : Protos.parse(StoredPayout.parser(), stored);
     }
 
-    private static Mutation createMutation(StoredPayout payout) {
+    static Mutation createMutation(StoredPayout payout) {
         return new Mutation(
                 RowTable.encodeKey(
                         StateTables.PAYOUT_PREFIX, payout.getEvidence().getIdempotencyKey()),
                 payout.toByteArray());
     }
 
-    private static Mutation createIndexEntry(char prefix, StoredPayout payout) {
+    static Mutation createIndexEntry(char prefix, StoredPayout payout) {
         return new Mutation(
                 PositionTable.encodeKey((byte) prefix, payout.getCommitPosition()),
                 payout.getEvidence().getIdempotencyKeyBytes().toByteArray());

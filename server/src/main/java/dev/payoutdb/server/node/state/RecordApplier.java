@@ -70,6 +70,8 @@ final class RecordApplier {
                 case EPOCH_START -> {
                     // An epoch start is alone in its chunk, so repeating the chunk repeats nothing else.
                     applyHistory(record.getEpochStart());
+                    header.setRulesVersion(Math.max(
+                            header.getRulesVersion(), record.getEpochStart().getRulesVersion()));
                     if (record.getEpochStart().hasSetPinned()) {
                         applyPin(
                                 record.getEpochStart().getSetPinned(),

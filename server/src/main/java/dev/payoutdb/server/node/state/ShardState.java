@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard. Everything outside this package only reads it. */
 public final class ShardState implements StateView {
+    /** The {@code rules_version} of the epochs that this release starts. */
+    public static final int RULES_VERSION = 4;
+
     private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
     private static final int REPORTED_CONFLICT_COUNT = 5;
 
@@ -219,6 +222,14 @@ public final class ShardState implements StateView {
     @Override
     public Optional<QueryPrefetcher> findPrefetcher() {
         return Optional.of(new QueryPrefetcher(this, store));
+    }
+
+    /**
+     * Returns false while the records of an earlier release are applied. Other nodes may have applied those with that
+     * release, so a transition that has changed since must keep its old result for them.
+     */
+    boolean usesRulesOfVersion4() {
+        return tables.header.getRulesVersion() >= 4;
     }
 
     /** Returns the payout that {@code replacement} names in {@code replaces}. */

@@ -24,7 +24,8 @@ final class StateMigration {
     /** Element {@code n} has the conversions from version {@code n + 1} to the next, in order. */
     private static final List<List<Step>> STEPS_BY_VERSION = List.of(
             List.of(PayoutResultMigration::migrateResults, (_, header) -> header.setHistory(Histories.UNIDENTIFIED)),
-            List.of((store, _) -> HistoryIndexes.indexStoredPayouts(store)));
+            List.of((store, _) -> HistoryIndexes.indexStoredPayouts(store)),
+            List.of(AggregateMigration::recomputeAggregates));
 
     /**
      * One conversion. It must accept rows that it has already converted. Nodes migrate at different log positions, so its

@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /** The layout of a shard's state in the key-value store. */
 final class StateTables {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
     /** Sorts after every table, so that it completes a snapshot. */
     static final byte[] HEADER_KEY = {'z'};
@@ -29,6 +29,7 @@ final class StateTables {
     static final char FAILED_PREFIX = 'f';
     static final char LEDGER_PREFIX = 'l';
     static final char PAYOUT_PREFIX = 'p';
+    static final char PAY_RUN_PREFIX = 'r';
     static final char ACTION_PREFIX = 'x';
     static final char POSITION_INDEX_PREFIX = 'i';
     static final char CHANGE_INDEX_PREFIX = 'g';
@@ -123,7 +124,7 @@ final class StateTables {
         changes = new ChangeIndex(positions, new PositionIndex(store, CHANGE_INDEX_PREFIX));
         historyIndexes = new HistoryIndexes(store);
         manifests = new ManifestTable(store, 'k', 'm');
-        payRuns = new PayRunTable(store, 'r', 's');
+        payRuns = new PayRunTable(store, PAY_RUN_PREFIX, 's');
         tables = Lists.newArrayList(
                 failed.getTable(),
                 conflicts.getTable(),

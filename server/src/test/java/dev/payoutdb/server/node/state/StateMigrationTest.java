@@ -47,14 +47,14 @@ class StateMigrationTest {
     void opensThePreviousVersion() {
         try (KeyValueStore store = createStore(1)) {
             assertThat(new ShardState(store, "cluster", 0).getHeader().getFormatVersion())
-                    .isEqualTo(3);
+                    .isEqualTo(4);
         }
     }
 
     @Test
     void refusesANewerVersion() {
-        try (KeyValueStore store = createStore(4)) {
-            assertThatThrownBy(() -> new ShardState(store, "cluster", 0)).hasMessageContaining("format_version=4");
+        try (KeyValueStore store = createStore(5)) {
+            assertThatThrownBy(() -> new ShardState(store, "cluster", 0)).hasMessageContaining("format_version=5");
         }
     }
 

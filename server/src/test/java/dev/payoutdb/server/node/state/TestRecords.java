@@ -16,12 +16,20 @@ import java.util.List;
 final class TestRecords {
     private TestRecords() {}
 
+    /** With {@code rulesVersion} 3, the following records are applied as those of release 0.4.0. */
+    static void setRulesVersion(ShardState state, int rulesVersion) {
+        state.tables.header.setRulesVersion(rulesVersion);
+    }
+
     /** Applies {@code record} as the next chunk. An epoch start begins the next epoch. */
     static void applyRecord(ShardState state, LogRecord.Builder record) {
         applyRecord(state, record, 1);
     }
 
     static void applyRecord(ShardState state, LogRecord.Builder record, long timestampMs) {
+        if (state.tables.header.getRulesVersion() == 0) {
+            setRulesVersion(state, ShardState.RULES_VERSION);
+        }
         long epoch = state.getApplied().getEpoch();
         LogChunk chunk = LogChunk.newBuilder()
                 .setEpoch(record.hasEpochStart() ? epoch + 1 : Math.max(1, epoch))

@@ -1,0 +1,80 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.KeyValueStore.Row;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Derives the totals, counts and indexes of the payouts that are owed, withdrawn or in conflict from the payouts' rows. It
+ * follows the steps that convert those rows.
+ */
+final class AggregateMigration {
+    private static final class Aggregates {
+        final TotalSet owedTotals = new TotalSet(List.of());
+        long conflictCount;
+        long withdrawnCount;
+
+        void addPayout(StoredPayout payout, PayoutSummary summary) {
+            summary.addIfOwed(owedTotals, payout.getEvidence(), 1);
+            conflictCount += summary.hasOpenConflict() ? 1 : 0;
+            withdrawnCount += summary.isWithdrawn() ? 1 : 0;
+        }
+    }
+
+    private final Aggregates shardAggregates = new Aggregates();
+    private final Map<String, Aggregates> aggregatesByPayRun = new HashMap<>();
+
+    private AggregateMigration() {}
+
+    static void recomputeAggregates(KeyValueStore store, StateHeader.Builder header) {
+        AggregateMigration migration = new AggregateMigration();
+        for (char prefix : List.of(StateTables.FAILED_PREFIX, StateTables.CONFLICT_PREFIX)) {
+            StateMigration.convertRows(store, prefix, row -> List.of(new Mutation(row.key(), null)));
+        }
+        StateMigration.convertRows(
+                store,
+                StateTables.PAYOUT_PREFIX,
+                row -> migration.indexPayout(Protos.parse(StoredPayout.parser(), row.value())));
+        StateMigration.convertRows(store, StateTables.PAY_RUN_PREFIX, migration::convertPayRun);
+        header.clearOwedTotals()
+                .addAllOwedTotals(migration.shardAggregates.owedTotals.toTotals())
+                .setConflictCount(migration.shardAggregates.conflictCount);
+    }
+
+    private List<Mutation> indexPayout(StoredPayout payout) {
+        PayoutSummary summary = PayoutSummary.create(payout);
+        shardAggregates.addPayout(payout, summary);
+        aggregatesByPayRun
+                .computeIfAbsent(payout.getEvidence().getPayRunId(), _ -> new Aggregates())
+                .addPayout(payout, summary);
+        List<Mutation> mutations = new ArrayList<>();
+        if (summary.needsReplacement()) {
+            mutations.add(PayoutResultMigration.createIndexEntry(StateTables.FAILED_PREFIX, payout));
+        }
+        if (summary.hasOpenConflict()) {
+            mutations.add(PayoutResultMigration.createIndexEntry(StateTables.CONFLICT_PREFIX, payout));
+        }
+        return mutations;
+    }
+
+    private List<Mutation> convertPayRun(Row row) {
+        String payRunId = new String(row.key(), 1, row.key().length - 1, StandardCharsets.UTF_8);
+        Aggregates aggregates = aggregatesByPayRun.getOrDefault(payRunId, new Aggregates());
+        StoredPayRun converted = Protos.parse(StoredPayRun.parser(), row.value()).toBuilder()
+                .clearOwedTotals()
+                .addAllOwedTotals(aggregates.owedTotals.toTotals())
+                .setConflictCount(aggregates.conflictCount)
+                .setWithdrawnCount(aggregates.withdrawnCount)
+                .build();
+        return List.of(new Mutation(row.key(), converted.toByteArray()));
+    }
+}
