@@ -58,7 +58,7 @@ final class ClientRead {
 
     void readPayout(String key, @Nullable String accountId, Consumer<Result<StoredPayout>> callback) {
         if (accountId != null) {
-            readPayoutOfAccount(key, accountId, callback);
+            readPayoutOfAccount(key, accountId, ShardRead.UNLIMITED, callback);
             return;
         }
         int hintedShard = usesHints ? hints.findShard(key) : ShardHints.NO_SHARD;
@@ -85,23 +85,25 @@ final class ClientRead {
     }
 
     private void readPayoutThroughClaim(String key, Consumer<Result<StoredPayout>> callback) {
+        // Without the account, a caller cannot tell whether its token covers the claim's shard or the payout's.
+        long absenceMaxStalenessMs =
+                options.token().isEmpty() ? options.maxStalenessMs().orElse(0) : 0;
         ShardRead read = createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, result -> {
             if (result.getStatus() == ReadResult.Status.FOUND) {
                 hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
-                readPayoutOfAccount(key, result.getClaimAccountId(), callback);
+                readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
             } else {
                 callback.accept(createNotFound("No payout has this idempotency key."));
             }
         });
-        // A token says nothing of the claim's shard, yet its session may have seen the payout.
-        read.absenceMaxStalenessMs =
-                options.token().isEmpty() ? options.maxStalenessMs().orElse(0) : 0;
+        read.absenceMaxStalenessMs = absenceMaxStalenessMs;
         dispatcher.submit(read);
     }
 
-    private void readPayoutOfAccount(String key, String accountId, Consumer<Result<StoredPayout>> callback) {
+    private void readPayoutOfAccount(
+            String key, String accountId, long absenceMaxStalenessMs, Consumer<Result<StoredPayout>> callback) {
         int shard = shardMap.getAccountShard(accountId);
-        dispatcher.submit(createRead(
+        ShardRead read = createRead(
                 shard,
                 ReadQuery.Kind.PAYOUT,
                 key,
@@ -110,7 +112,9 @@ final class ClientRead {
                 result -> callback.accept(
                         result.getStatus() == ReadResult.Status.FOUND
                                 ? new Result.Success<>(result.getPayouts(0))
-                                : createNotFound("No payout has this idempotency key."))));
+                                : createNotFound("No payout has this idempotency key.")));
+        read.absenceMaxStalenessMs = absenceMaxStalenessMs;
+        dispatcher.submit(read);
     }
 
     void readAccount(String accountId, Consumer<Result<StoredAccount>> callback) {

@@ -37,7 +37,7 @@ final class ControlClient {
     /** One request, with all its attempts. */
     private abstract class Call<T> {
         final int shard;
-        /** A request that changes state was sent, and was not refused. */
+        /** A request that changes state was sent. */
         boolean outcomeUnknown;
         /** The reason that the last refusal gave. */
         String refusalMessage = "";
@@ -74,6 +74,11 @@ final class ControlClient {
             environment
                     .network()
                     .send(peer, envelope.setShard(shard).setRequestId(requestId).build());
+        }
+
+        /** The peer rejected one attempt. Another attempt may have been committed. */
+        void rejectRequest(RouterError error) {
+            finish(new Result.Failure<>(outcomeUnknown && attemptIds.size() > 1 ? error.withUnknownOutcome() : error));
         }
 
         void scheduleAttempt(long delayMs) {
@@ -138,15 +143,14 @@ final class ControlClient {
                         directory.refreshShard(shard);
                         scheduleAttempt(PRIMARY_RETRY_MS);
                     }
-                    case TOKEN_LOST ->
-                        finish(new Result.Failure<>(RouterError.createTokenLost(shard, result.getLedgerEpoch())));
-                    case TOKEN_INVALID -> finish(new Result.Failure<>(RouterError.createInvalidToken(shard)));
+                    case TOKEN_LOST -> rejectRequest(RouterError.createTokenLost(shard, result.getLedgerEpoch()));
+                    case TOKEN_INVALID -> rejectRequest(RouterError.createInvalidToken(shard));
                     case TOKEN_NOT_REACHED ->
-                        finish(new Result.Failure<>(RouterError.createRefusal(
+                        rejectRequest(RouterError.createRefusal(
                                 ErrorCode.TOKEN_NOT_REACHED,
                                 "The primary of shard " + shard + " has not reached the session token.",
                                 false,
-                                environment.random())));
+                                environment.random()));
                     default -> finish(new Result.Success<>(reply.getAdminReply()));
                 }
             }

@@ -70,6 +70,20 @@ class ReadRoutingTest {
     }
 
     @Test
+    void absenceIsCurrentWithATokenAlsoIfOnlyTheClaimHasReplicated() {
+        SessionToken token = cluster.pay("old", OTHER_ACCOUNT);
+        runtime.runFor(50);
+        cluster.shards.get(0).nodes.forEach(node -> node.stalled = true);
+        cluster.pay(KEY, ACCOUNT);
+        runtime.runFor(5_000);
+        for (OptionalLong budget : List.of(OptionalLong.empty(), OptionalLong.of(60_000))) {
+            Response<StoredPayout> response = cluster.readPayout(KEY, new ReadOptions(token, budget));
+            assertThat(getValue(response.result()).getEvidence().getIdempotencyKey())
+                    .isEqualTo(KEY);
+        }
+    }
+
+    @Test
     void replicaWaitsForASlowProbeInsteadOfSendingAnUnchangedRowToThePrimary() {
         cluster.pay("old", OTHER_ACCOUNT);
         cluster.setStalled(true);

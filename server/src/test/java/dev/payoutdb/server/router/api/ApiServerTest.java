@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.Envelope;
-import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
-import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -19,6 +18,9 @@ import dev.payoutdb.server.router.api.http.BufferBudget;
 import dev.payoutdb.server.router.api.http.ConnectionGuard;
 import dev.payoutdb.server.router.api.http.ConnectionLimit;
 import dev.payoutdb.server.router.api.http.Dispatcher;
+import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
 import dev.payoutdb.server.router.api.http.Route;
 import dev.payoutdb.server.router.api.http.StaticFiles;
 import dev.payoutdb.server.security.CredentialFile;
@@ -50,8 +52,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,8 +70,9 @@ class ApiServerTest {
     private final Vertx vertx = Vertx.vertx();
     private final Context context = vertx.getOrCreateContext();
     private final MeterRegistry metrics = new SimpleMeterRegistry();
-    private final ManualTimeoutLoop loop = new ManualTimeoutLoop();
+    private final ManualTimeoutLoop loop = new ManualTimeoutLoop(vertx, context);
     private final List<Socket> sockets = new ArrayList<>();
+    private final BufferBudget routeBudget = new BufferBudget(HEAP_BYTES);
     private String token;
     private int port;
     private Environment environment;
@@ -173,9 +175,65 @@ class ApiServerTest {
     }
 
     @Test
+    void endsASmallIncompleteBodyAtTheTimeout() throws IOException {
+        startServer(null);
+        Socket incomplete = send(createHead("POST", BATCH_PATH, "Expect: 100-continue\r\nContent-Length: 10"));
+        assertThat(readHead(incomplete)).startsWith("HTTP/1.1 100");
+
+        loop.expireLongTimeouts();
+
+        assertThat(readHead(incomplete)).startsWith("HTTP/1.1 408");
+    }
+
+    @Test
+    void refusesABodyThatEndsAfterItsCredentialWasRevoked() throws IOException {
+        startServer(null);
+        Socket socket = send(createHead("POST", BATCH_PATH, "Expect: 100-continue\r\nContent-Length: 2"));
+        assertThat(readHead(socket)).startsWith("HTTP/1.1 100");
+
+        revokeToken();
+        socket.getOutputStream().write("{}".getBytes(StandardCharsets.ISO_8859_1));
+
+        assertThat(readHead(socket)).startsWith("HTTP/1.1 401");
+    }
+
+    @Test
+    void cutsAStreamOffWhenItsCredentialIsRevoked() throws IOException {
+        startServer(null);
+        serveRoute(exchange -> {
+            exchange.startStream("text/plain");
+            revokeToken();
+            exchange.writeChunk(Buffer.buffer("first\n"), () -> exchange.endStream(Buffer.buffer("last\n")));
+        });
+
+        assertThat(readStream()).contains("first").doesNotContain("last", "0");
+    }
+
+    @Test
+    void keepsNoReservationThatFollowsTheReply() throws Exception {
+        startServer(null);
+        CompletableFuture<Long> usedBytes = new CompletableFuture<>();
+        serveRoute(exchange -> {
+            exchange.fail(new Problem(ProblemCode.TOKEN_LOST, "One shard refused"));
+            exchange.run(() -> exchange.reserve(1_000));
+            exchange.run(() -> exchange.replaceReservation(2_000));
+            usedBytes.complete(routeBudget.getUsedBytes());
+        });
+
+        assertThat(readStream().getFirst()).startsWith("HTTP/1.1 409");
+        assertThat(usedBytes.get()).isZero();
+    }
+
+    private void revokeToken() {
+        String tokenHash =
+                Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+        server.getAuthenticator().setClusterRevocations(List.of(tokenHash), true);
+    }
+
+    @Test
     void letsAStreamThatMakesProgressOutlastItsFirstTimeout() throws IOException {
         startServer(null);
-        Route route = new Route(HttpMethod.GET, "/stream", Route.Access.CLIENT_READ, exchange -> {
+        serveRoute(exchange -> {
             exchange.reserve(1_000);
             List<Runnable> firstTimeouts = List.copyOf(loop.longTimeouts);
             exchange.startStream("text/plain");
@@ -184,11 +242,17 @@ class ApiServerTest {
                 exchange.endStream(Buffer.buffer("last\n"));
             });
         });
+
+        assertThat(readStream()).contains("first", "last");
+    }
+
+    /** Replaces the API's routes with {@code handler}, which {@link #readStream} calls. */
+    private void serveRoute(Exchange.Continuation<Exchange> handler) {
         Dispatcher dispatcher = new Dispatcher(
                 environment,
-                List.of(route),
+                List.of(new Route(HttpMethod.GET, "/stream", Route.Access.CLIENT_READ, handler)),
                 server.getAuthenticator(),
-                new BufferBudget(HEAP_BYTES),
+                routeBudget,
                 new ConnectionGuard(environment, new ConnectionLimit(1)));
         port = Future.<HttpServer>future(listening -> context.runOnContext(_ -> vertx.createHttpServer()
                         .requestHandler(dispatcher::handleRequest)
@@ -196,10 +260,12 @@ class ApiServerTest {
                         .onComplete(listening)))
                 .await()
                 .actualPort();
+    }
 
-        assertThat(createReader(send(createHead("GET", "/stream", "Connection: close")))
-                        .lines())
-                .contains("first", "last");
+    private List<String> readStream() throws IOException {
+        return createReader(send(createHead("GET", "/stream", "Connection: close")))
+                .lines()
+                .toList();
     }
 
     @Test
@@ -351,45 +417,6 @@ class ApiServerTest {
         return metrics.find("payoutdb.http.requests").timers().stream()
                 .mapToLong(timer -> timer.count())
                 .sum();
-    }
-
-    /** Runs on the Vert.x context. Timers of a minute or more run only when the test says so. */
-    private final class ManualTimeoutLoop implements EventLoop {
-        private final Set<Runnable> longTimeouts = ConcurrentHashMap.newKeySet();
-
-        void expireLongTimeouts() {
-            execute(() -> List.copyOf(longTimeouts).forEach(Runnable::run));
-        }
-
-        @Override
-        public long nanoTime() {
-            return System.nanoTime();
-        }
-
-        @Override
-        public long currentTimeMillis() {
-            return System.currentTimeMillis();
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            context.runOnContext(_ -> task.run());
-        }
-
-        @Override
-        public Cancellable schedule(long delayMs, Runnable task) {
-            if (delayMs >= ApiLimits.IDLE_TIMEOUT_MS) {
-                longTimeouts.add(task);
-                return () -> longTimeouts.remove(task);
-            }
-            long timerId = vertx.setTimer(Math.max(1, delayMs), _ -> task.run());
-            return () -> vertx.cancelTimer(timerId);
-        }
-
-        @Override
-        public void executeBlocking(Runnable work, Runnable onComplete) {
-            throw new UnsupportedOperationException("A router does no blocking work");
-        }
     }
 
     private static final class DisconnectedNetwork implements Network {

@@ -6,7 +6,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Arrays;
 
-/** Receives a request's body within its size limit and the buffer budget. The rest of a refused body is discarded. */
+/** Receives a request's body within its size limit, its timeout and the buffer budget. The rest of a refused body is discarded. */
 public final class BodyReader {
     private final Exchange exchange;
     private final int maxBytes;
@@ -27,11 +27,15 @@ public final class BodyReader {
             // Netty has already refused a malformed length.
             reader.growTo(Long.parseLong(contentLength));
         }
+        exchange.startBodyTimeout();
         if (request.headers().contains(HttpHeaders.EXPECT)) {
             request.response().writeContinue();
         }
         request.handler(chunk -> reader.runUnlessRefused(() -> reader.appendChunk(chunk)));
-        request.endHandler(_ -> reader.runUnlessRefused(() -> continuation.accept(reader.takeBytes())));
+        request.endHandler(_ -> reader.runUnlessRefused(() -> {
+            exchange.finishBody();
+            continuation.accept(reader.takeBytes());
+        }));
         request.exceptionHandler(_ -> reader.runUnlessRefused(() -> {
             throw new Problem(ProblemCode.INVALID_REQUEST, "The body is incomplete, or its framing is malformed.");
         }));

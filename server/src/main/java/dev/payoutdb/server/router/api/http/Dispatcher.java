@@ -103,16 +103,7 @@ public final class Dispatcher {
             route.getHandler().accept(exchange);
             return;
         }
-        Credential credential = authenticator.authenticate(request.getHeader(HttpHeaders.AUTHORIZATION), sha256);
-        if (credential == null && authenticator.findFailure().isPresent()) {
-            throw new Problem(
-                    ProblemCode.CREDENTIALS_UNAVAILABLE,
-                    "This router cannot read its credential file. Use another router, or retry later.");
-        }
-        if (credential == null) {
-            throw new Problem(
-                    ProblemCode.UNAUTHENTICATED, "Send a valid token in the header 'Authorization: Bearer <token>'.");
-        }
+        Credential credential = authenticateRequest(request);
         connections.markAuthenticated(request.connection());
         if (route == null) {
             throw createRoutingProblem(request);
@@ -124,8 +115,25 @@ public final class Dispatcher {
                             .formatted(credential.role().getLabel(), route.getMethod(), route.getPath()));
         }
         decodeToken(exchange);
-        exchange.admit(credential, Query.parse(request.query(), route.getQueryParameters()));
+        exchange.admit(
+                credential,
+                () -> authenticateRequest(request),
+                Query.parse(request.query(), route.getQueryParameters()));
         route.getHandler().accept(exchange);
+    }
+
+    private Credential authenticateRequest(HttpServerRequest request) {
+        Credential credential = authenticator.authenticate(request.getHeader(HttpHeaders.AUTHORIZATION), sha256);
+        if (credential == null && authenticator.findFailure().isPresent()) {
+            throw new Problem(
+                    ProblemCode.CREDENTIALS_UNAVAILABLE,
+                    "This router cannot read its credential file. Use another router, or retry later.");
+        }
+        if (credential == null) {
+            throw new Problem(
+                    ProblemCode.UNAUTHENTICATED, "Send a valid token in the header 'Authorization: Bearer <token>'.");
+        }
+        return credential;
     }
 
     private void decodeToken(Exchange exchange) {

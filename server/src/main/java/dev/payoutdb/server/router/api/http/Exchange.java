@@ -50,6 +50,7 @@ public final class Exchange {
     private final IntConsumer statusListener;
 
     private @Nullable Credential credential;
+    private Runnable credentialCheck = () -> {};
     private SessionToken token;
     /** The header as it was sent, until it is decoded. Echoing it keeps a client from losing its session unnoticed. */
     private @Nullable String undecodedToken;
@@ -58,6 +59,10 @@ public final class Exchange {
     private String servedBy = "";
     private long reservedBytes;
     private @Nullable Cancellable bufferTimeout;
+    private Cancellable bodyTimeout = () -> {};
+    /** The changes that were sent to a shard and were not refused. */
+    private int changeCount;
+
     private boolean replying;
     private boolean finished;
 
@@ -91,8 +96,13 @@ public final class Exchange {
         this.undecodedToken = header.isEmpty() ? null : header;
     }
 
-    /** Records what the checks before the handler have established. */
-    void admit(Credential admittedCredential, Query parsedQuery) {
+    /**
+     * Records what the checks before the handler have established.
+     *
+     * @param repeatedCheck throws a {@link Problem} if the credential is no longer valid
+     */
+    void admit(Credential admittedCredential, Runnable repeatedCheck, Query parsedQuery) {
+        credentialCheck = repeatedCheck;
         credential = admittedCredential;
         query = parsedQuery;
     }
@@ -132,6 +142,26 @@ public final class Exchange {
         servedBy = nodeName;
     }
 
+    /** From now on, every failure has the outcome {@code unknown}, unless {@link #recordRefusedChange} follows. */
+    public void recordChange() {
+        changeCount++;
+    }
+
+    /** Takes back one {@link #recordChange} whose change certainly had no effect. */
+    public void recordRefusedChange() {
+        changeCount--;
+    }
+
+    void startBodyTimeout() {
+        bodyTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireRequest);
+    }
+
+    /** Throws if the credential was revoked while the body arrived. */
+    void finishBody() {
+        bodyTimeout.cancel();
+        credentialCheck.run();
+    }
+
     boolean isWrite() {
         return route != null && route.getAccess().isWrite();
     }
@@ -142,25 +172,33 @@ public final class Exchange {
 
     /** Reserves heap until the exchange ends, or throws {@code overloaded}. */
     public void reserve(long bytes) {
-        if (!budget.tryReserve(bytes)) {
+        if (!tryReserve(bytes)) {
             throw new Problem(
                     ProblemCode.OVERLOADED,
                     "The router has no buffer space for this request now. Retry later, or send a smaller one.");
         }
-        recordReservation(bytes);
     }
 
-    private void recordReservation(long bytes) {
+    /** A shard's reply may follow the end of the exchange, when nothing would release its reservation. */
+    private boolean tryReserve(long bytes) {
+        if (finished || !budget.tryReserve(bytes)) {
+            return false;
+        }
         reservedBytes += bytes;
         if (bufferTimeout == null) {
-            bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireReservation);
+            bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireRequest);
         }
+        return true;
+    }
+
+    private void releaseReservation() {
+        budget.release(reservedBytes);
+        reservedBytes = 0;
     }
 
     /** Replaces the reservation, for a stream whose pages differ in size. */
     public void replaceReservation(long bytes) {
-        budget.release(reservedBytes);
-        reservedBytes = 0;
+        releaseReservation();
         reserve(bytes);
     }
 
@@ -182,17 +220,10 @@ public final class Exchange {
     /** As {@link #reserveLargePayouts}, for one payout of a reply that is being collected. Returns false without room. */
     public boolean tryReservePayout(StoredPayout payout) {
         long bytes = BufferBudget.estimateExcessBytes(payout);
-        if (bytes == 0) {
-            return true;
-        }
-        if (finished || !budget.tryReserve(bytes)) {
-            return false;
-        }
-        recordReservation(bytes);
-        return true;
+        return bytes == 0 || tryReserve(bytes);
     }
 
-    private void expireReservation() {
+    private void expireRequest() {
         if (!request.isEnded()) {
             fail(new Problem(
                     ProblemCode.REQUEST_TIMEOUT,
@@ -252,6 +283,9 @@ public final class Exchange {
                 finishExchange();
             }
             return;
+        }
+        if (changeCount > 0) {
+            problem.markOutcomeUnknown();
         }
         HttpServerResponse response = request.response();
         int status = problem.getCode().getStatus();
@@ -321,12 +355,15 @@ public final class Exchange {
         prepareResponse(200, contentType).setChunked(true);
     }
 
-    /** Runs {@code next} when the socket has taken {@code chunk}, or ends the exchange if the client is gone. */
+    /** Runs {@code next} when the socket has taken {@code chunk}, or ends the exchange if the client is gone or its credential is revoked. */
     public void writeChunk(Buffer chunk, Step next) {
         request.response().write(chunk).onComplete(result -> {
             if (result.succeeded()) {
                 restartBufferTimeout();
-                runLater(next);
+                runLater(() -> {
+                    credentialCheck.run();
+                    next.run();
+                });
             } else {
                 finishExchange();
             }
@@ -337,7 +374,7 @@ public final class Exchange {
     private void restartBufferTimeout() {
         if (bufferTimeout != null && !finished) {
             bufferTimeout.cancel();
-            bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireReservation);
+            bufferTimeout = environment.loop().schedule(ApiLimits.BUFFERED_REQUEST_TIMEOUT_MS, this::expireRequest);
         }
     }
 
@@ -384,9 +421,10 @@ public final class Exchange {
             return;
         }
         finished = true;
+        bodyTimeout.cancel();
         if (bufferTimeout != null) {
             bufferTimeout.cancel();
-            budget.release(reservedBytes);
+            releaseReservation();
         }
         statusListener.accept(request.response().getStatusCode());
     }

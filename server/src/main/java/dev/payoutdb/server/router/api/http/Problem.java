@@ -78,6 +78,10 @@ public final class Problem extends RuntimeException {
         return code;
     }
 
+    public boolean isOutcomeUnknown() {
+        return outcomeUnknown;
+    }
+
     public boolean isRefusal() {
         return code.getStatus() == 503;
     }

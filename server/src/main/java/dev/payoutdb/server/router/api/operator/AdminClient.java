@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router.api.operator;
 
 import com.google.common.primitives.Longs;
+import dev.payoutdb.core.AdminRequests;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
@@ -20,6 +21,7 @@ import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Item;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
+import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.List;
@@ -70,14 +72,36 @@ public final class AdminClient {
         return checkReply(shard, createFuture(callback -> router.sendToPrimary(shard, request, timeoutMs, callback)));
     }
 
-    /** Sends a listing, which the primary refuses unless it satisfies the exchange's session token. */
+    /**
+     * Sends a request, which the primary refuses unless it satisfies the exchange's session token. The token then advances to
+     * the position that the reply reflects. Once a change may have committed, no failure of the exchange is {@code not_committed}.
+     */
     Future<AdminReply> sendInSession(Exchange exchange, int shard, AdminRequest request, long timeoutMs) {
+        List<LogPoint> checkedPoints = exchange.getToken().getPoints(shard);
+        boolean isChange = !AdminRequests.isListing(request);
+        if (isChange) {
+            exchange.recordChange();
+        }
         return sendToPrimary(
-                shard,
-                request.toBuilder()
-                        .addAllToken(exchange.getToken().getPoints(shard))
-                        .build(),
-                timeoutMs);
+                        shard, request.toBuilder().addAllToken(checkedPoints).build(), timeoutMs)
+                .andThen(result -> {
+                    if (result.succeeded()) {
+                        recordShown(
+                                exchange, shard, checkedPoints, result.result().getApplied());
+                    }
+                    if (isChange && isWhollyRefused(result)) {
+                        exchange.recordRefusedChange();
+                    }
+                });
+    }
+
+    private static boolean isWhollyRefused(AsyncResult<AdminReply> result) {
+        if (result.failed()) {
+            return result.cause() instanceof Problem problem && !problem.isOutcomeUnknown();
+        }
+        List<AdminResult> actionResults = result.result().getActionResultsList();
+        return !actionResults.isEmpty()
+                && actionResults.stream().noneMatch(action -> action.getCode() == AdminResult.Code.OK);
     }
 
     Future<AdminReply> sendToNode(ProcessSpec node, AdminRequest request) {
@@ -99,14 +123,8 @@ public final class AdminClient {
     }
 
     Future<List<AdminResult>> performActions(Exchange exchange, int shard, OperatorActionList.Builder actions) {
-        AdminRequest request = AdminRequest.newBuilder()
-                .setAct(actions)
-                .addAllToken(exchange.getToken().getPoints(shard))
-                .build();
-        return sendToPrimary(shard, request, TIMEOUT_MS).map(reply -> {
-            recordShown(exchange, shard, reply);
-            return reply.getActionResultsList();
-        });
+        AdminRequest request = AdminRequest.newBuilder().setAct(actions).build();
+        return sendInSession(exchange, shard, request, TIMEOUT_MS).map(AdminReply::getActionResultsList);
     }
 
     /** Commits {@code action}, and fails unless it succeeds. */
@@ -114,11 +132,13 @@ public final class AdminClient {
         return performActions(exchange, shard, List.of(action)).map(results -> requireOk(results.getFirst()));
     }
 
-    /** Adds the position that {@code reply} reflects to the exchange's session token. */
-    void recordShown(Exchange exchange, int shard, AdminReply reply) {
-        LogPoint applied = reply.getApplied();
+    /** An entry that a concurrent reply has added was not checked by this primary, and so must stay. */
+    private void recordShown(Exchange exchange, int shard, List<LogPoint> checkedPoints, LogPoint applied) {
+        SessionToken token = exchange.getToken();
         exchange.setToken(
-                exchange.getToken().merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition())));
+                token.getPoints(shard).equals(checkedPoints)
+                        ? token.advance(shard, applied.getEpoch(), applied.getPosition())
+                        : token.merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition())));
         router.findPrimary(shard).ifPresent(exchange::setServedBy);
     }
 

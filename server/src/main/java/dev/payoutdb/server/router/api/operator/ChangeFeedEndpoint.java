@@ -72,7 +72,6 @@ public final class ChangeFeedEndpoint {
         return client.sendInSession(exchange, shard, request, limit == 0 ? AdminClient.TIMEOUT_MS : TIMEOUT_MS)
                 .map(reply -> {
                     exchange.reserveLargePayouts(reply.getPayoutsList().stream());
-                    client.recordShown(exchange, shard, reply);
                     return reply;
                 });
     }

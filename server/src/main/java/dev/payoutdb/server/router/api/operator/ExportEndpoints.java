@@ -109,7 +109,6 @@ public final class ExportEndpoints {
             List<Ledger> ledgers = new ArrayList<>();
             for (int index = 0; index < shards.size(); index++) {
                 AdminReply reply = replies.get(index).result();
-                client.recordShown(exchange, shards.get(index), reply);
                 for (LedgerView view : reply.getLedgersList()) {
                     ledgers.add(new Ledger(
                             new LedgerId(shards.get(index), view.getLedger().getNewEpoch()),

@@ -52,7 +52,6 @@ public final class LedgerEndpoints {
         LedgerId id = getLedgerId(exchange);
         exchange.continueAfter(
                 client.sendInSession(exchange, id.shard(), AdminClient.LIST_LEDGERS, AdminClient.TIMEOUT_MS), reply -> {
-                    client.recordShown(exchange, id.shard(), reply);
                     LedgerView view = findLedger(reply, id.epoch())
                             .orElseThrow(() -> new Problem(ProblemCode.NOT_FOUND, "There is no gap ledger " + id));
                     replyLedger(exchange, new Ledger(id, view));

@@ -75,6 +75,7 @@ public final class ManifestEndpoints {
                             reply -> {
                                 if (reply.getManifest().getKeySetsList().stream()
                                         .noneMatch(keySet -> keySet.getDigest().equals(digest))) {
+                                    exchange.recordRefusedChange();
                                     throw new Problem(
                                             ProblemCode.VERSION_CONFLICT,
                                             "Another key set was added first: expected_version=%d, but the manifest has version=%d."

@@ -15,6 +15,7 @@ import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import dev.payoutdb.server.router.api.http.JsonBody;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** A JSON object in the body of an operator action. Unknown fields are refused, and null is the same as absent. */
@@ -90,7 +91,7 @@ final class OperatorRequest {
             throw Problem.createInvalidField(
                     field, "must be a string of 1 to " + ApiLimits.MAX_REASON_LENGTH + " characters that is not blank");
         }
-        return text;
+        return requireEncodable(field, text);
     }
 
     /** Returns a string whose content the caller validates. */
@@ -98,6 +99,14 @@ final class OperatorRequest {
         String text = object.path(field).textValue();
         if (text == null) {
             throw Problem.createInvalidField(field, "must be a string");
+        }
+        return requireEncodable(field, text);
+    }
+
+    /** Protobuf would store an unpaired surrogate as '?'. */
+    private static String requireEncodable(String field, String text) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw Problem.createInvalidField(field, "has an unpaired surrogate");
         }
         return text;
     }
@@ -108,7 +117,9 @@ final class OperatorRequest {
         if (hasField(field) && !(array.isArray() && array.valueStream().allMatch(JsonNode::isTextual))) {
             throw Problem.createInvalidField(field, "must be an array of strings");
         }
-        return array.valueStream().map(JsonNode::textValue).toList();
+        return array.valueStream()
+                .map(item -> requireEncodable(field, item.textValue()))
+                .toList();
     }
 
     /** Returns the valid keys in {@code idempotency_keys}. */

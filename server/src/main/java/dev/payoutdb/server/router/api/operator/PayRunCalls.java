@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayRunRequest;
@@ -42,9 +43,6 @@ final class PayRunCalls {
         AdminRequest adminRequest = AdminRequest.newBuilder()
                 .setPayRun(request.setPayRunId(payRunId))
                 .build();
-        return client.sendInSession(exchange, shard, adminRequest, timeoutMs).map(reply -> {
-            client.recordShown(exchange, shard, reply);
-            return reply.getPayRun();
-        });
+        return client.sendInSession(exchange, shard, adminRequest, timeoutMs).map(AdminReply::getPayRun);
     }
 }

@@ -146,7 +146,6 @@ final class ShardListing<T> {
 
     private void addReply(AdminReply reply) {
         exchange.reserveLargePayouts(reply.getPayoutsList().stream());
-        client.recordShown(exchange, scan.shard(), reply);
         scan = scan.fixOrigin(reply);
         for (Entry<T> entry : source.getEntries(scan.shard(), reply)) {
             if (entry.position() > scan.afterPosition()) {
