@@ -91,6 +91,8 @@ public enum Setting {
     REFUSAL_LOOKUP_DELAY_MS(1_000, 0, 3_600_000),
     /** After the provider has processed a refused request, no refused payout is sent again until this is raised. */
     REFUSAL_TRUST_VERSION(1, 1, Integer.MAX_VALUE),
+    /** The longest time until a provider that states no bound shows a request's receipts. See journal/receipt-lag.md. */
+    RECEIPT_LAG_BOUND_MS(300_000, 0, 7L * 86_400_000),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
     /**

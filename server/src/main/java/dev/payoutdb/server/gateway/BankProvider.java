@@ -11,6 +11,7 @@ import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +26,14 @@ public interface BankProvider extends AutoCloseable {
 
     /** Returns the bank's present limits. */
     Limits getLimits();
+
+    /**
+     * Returns the longest time from a request's arrival until its receipts appear in lookups and in the log, if the bank
+     * itself states one. It takes the place of the setting {@code receipt_lag_bound_ms}, so too low a value can pay twice.
+     */
+    default OptionalLong findReceiptLagBoundMs() {
+        return OptionalLong.empty();
+    }
 
     /** Returns whether the bank is reachable and a submission could be written now, without a handshake. */
     boolean isReady();

@@ -359,17 +359,19 @@ public final class Gateway {
     private void handleReceiptRead(String peer, Envelope request) {
         ReceiptRead read = request.getReceiptRead();
         long nowMs = environment.loop().monotonicMillis();
-        Consumer<ReceiptPage> sendPage = page -> environment
-                .network()
-                .send(
-                        peer,
-                        Protos.createReply(request)
-                                .setReceiptPage(page.toBuilder()
-                                        .setFalseRefusalVersion(falseRefusalVersion)
-                                        .setKnownEpoch(
-                                                pullers.get(request.getShard()).getEpoch()))
-                                .build());
         Optional<ProviderChannel> channel = channels.findChannel(read.getProvidersList());
+        Consumer<ReceiptPage> sendPage = page -> {
+            ReceiptPage.Builder reply = page.toBuilder()
+                    .setFalseRefusalVersion(falseRefusalVersion)
+                    .setKnownEpoch(pullers.get(request.getShard()).getEpoch());
+            channel.ifPresent(
+                    bank -> bank.getProvider().findReceiptLagBoundMs().ifPresent(reply::setReceiptLagBoundMs));
+            environment
+                    .network()
+                    .send(
+                            peer,
+                            Protos.createReply(request).setReceiptPage(reply).build());
+        };
         Runnable sendFailure = () -> sendPage.accept(ReceiptLookupQueue.FAILED_PAGE);
         switch (read.getSourceCase()) {
             case STORED_AFTER_POSITION -> store.readRange(request.getShard(), request.getHistory(), read, sendPage);

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,18 @@ final class GuardedBankProvider implements BankProvider {
     public Limits getLimits() {
         runGuarded(() -> limits = requireNonNull(adapter.getLimits(), "getLimits() returned null"), _ -> {});
         return limits;
+    }
+
+    @Override
+    public OptionalLong findReceiptLagBoundMs() {
+        try {
+            return adapter.findReceiptLagBoundMs().stream()
+                    .filter(boundMs -> boundMs >= 0)
+                    .findFirst();
+        } catch (RuntimeException | LinkageError | AssertionError e) {
+            logDefect(e);
+            return OptionalLong.empty();
+        }
     }
 
     @Override

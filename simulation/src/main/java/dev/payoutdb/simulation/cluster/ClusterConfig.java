@@ -27,9 +27,15 @@ public final class ClusterConfig {
     private static final List<Site> NODE_SITES = List.of(Site.EAST, Site.WEST, Site.EAST, Site.EAST, Site.WEST);
     private static final int WITNESSES_PER_GROUP = 3;
 
+    /** The longest that the simulated bank hides a receipt, unless a test sets both. */
+    private static final long RECEIPT_LAG_BOUND_MS = 1_500;
+
     /** Clients draw amounts up to the largest that the API can express. */
-    private final Map<Setting, Long> settings =
-            new EnumMap<>(Map.of(Setting.MAX_AMOUNT_USD, Setting.MAX_AMOUNT_USD.getMaximum()));
+    private final Map<Setting, Long> settings = new EnumMap<>(Map.of(
+            Setting.MAX_AMOUNT_USD,
+            Setting.MAX_AMOUNT_USD.getMaximum(),
+            Setting.RECEIPT_LAG_BOUND_MS,
+            RECEIPT_LAG_BOUND_MS));
 
     private int shardCount = 1;
     private boolean oneRegionWitnesses;

@@ -73,7 +73,8 @@ final class ProviderApi {
         ProviderSettings settings = settingsFile.getSettings();
         HttpServerResponse response = request.response()
                 .putHeader("Max-Payouts-Per-Request", Integer.toString(settings.maxPayoutsPerRequest()))
-                .putHeader("Max-Requests-Per-Second", Integer.toString(settings.maxRequestsPerSecond()));
+                .putHeader("Max-Requests-Per-Second", Integer.toString(settings.maxRequestsPerSecond()))
+                .putHeader("Max-Receipt-Lag-Ms", Long.toString(getReceiptLagBoundMs(settings)));
         Future<byte[]> reply;
         try {
             reply = routeRequest(request, settings);
@@ -86,6 +87,11 @@ final class ProviderApi {
             }
             return response.putHeader("Content-Type", "application/json").end(Buffer.buffer(result.result()));
         });
+    }
+
+    private long getReceiptLagBoundMs(ProviderSettings settings) {
+        boolean holdsRequests = heldRequestCount > 0 || settings.holdProbability() > 0;
+        return (long) settings.visibilityDelayMs() + (holdsRequests ? settings.holdMs() : 0);
     }
 
     private Future<byte[]> routeRequest(HttpServerRequest request, ProviderSettings settings) {

@@ -203,6 +203,16 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     @Test
+    void adoptsTheReceiptLagBoundThatTheProviderStates() throws Exception {
+        server.updateSettings("{\"visibility_delay_ms\": 7000}");
+
+        ReadResult read = awaitResult(onResult -> adapter.readReceiptLog("", onResult));
+
+        assertThat(read).isInstanceOf(ReadResult.Page.class);
+        assertThat(adapter.findReceiptLagBoundMs()).hasValue(7_000);
+    }
+
+    @Test
     void keepsTheHalvedSizeAfterA413WithinTheStatedSize() throws Exception {
         HttpServer bank = startServer(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;

@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -101,6 +102,11 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public Limits getLimits() {
         return limits.getLimits();
+    }
+
+    @Override
+    public OptionalLong findReceiptLagBoundMs() {
+        return limits.findReceiptLagBoundMs();
     }
 
     @Override

@@ -1,7 +1,10 @@
 package dev.payoutdb.server.gateway.http;
 
+import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
 import dev.payoutdb.server.gateway.BankProvider.Limits;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
+import java.util.OptionalLong;
 
 /** The lowest of the configured limits, those that the provider states, and those that its refusals imply. Thread-safe. */
 final class ProviderLimits {
@@ -15,6 +18,9 @@ final class ProviderLimits {
     /** The rate that the provider last stated, or 0. Guarded by this. */
     private int statedRate;
 
+    /** What the last reply with status 200 stated. */
+    private volatile OptionalLong receiptLagBoundMs = OptionalLong.empty();
+
     ProviderLimits(Limits configured) {
         this.configured = configured;
         this.limits = configured;
@@ -24,8 +30,16 @@ final class ProviderLimits {
         return limits;
     }
 
+    OptionalLong findReceiptLagBoundMs() {
+        return receiptLagBoundMs;
+    }
+
     /** Adopts the limits in the headers of {@code reply}. {@code rejectedSize} is the size that got a 413, or 0. */
     synchronized void updateLimits(Reply reply, int rejectedSize) {
+        if (reply.status() == ProviderExchange.STATUS_OK) {
+            Integer boundMs = Ints.tryParse(Strings.nullToEmpty(reply.headers().get("Max-Receipt-Lag-Ms")));
+            receiptLagBoundMs = boundMs == null || boundMs < 0 ? OptionalLong.empty() : OptionalLong.of(boundMs);
+        }
         int headerSize = reply.getIntHeader("Max-Payouts-Per-Request");
         statedRequestSize = headerSize > 0 ? headerSize : statedRequestSize;
         if (rejectedSize > 0 && rejectedSize <= statedRequestSize) {

@@ -1,21 +1,27 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * The extra steps after a forced failover or a restore, whose unknown range may hold any payout, send or claim. It reads the
- * provider's log at once, to show the operator what it can, and again after the operator has confirmed that nothing
- * more can arrive. Then it rebuilds the key claims from every shard.
+ * provider's log at once, to show the operator what it can, and again once the operator has confirmed that nothing
+ * more can arrive and the bank's {@link ReceiptLag} has passed. Then it rebuilds the key claims from every shard.
  */
 final class ForcedRecovery {
     private static final long CHECK_INTERVAL_MS = 250;
@@ -25,6 +31,13 @@ final class ForcedRecovery {
     private final CommitLog commitLog;
     private final PayoutAppender appender;
     private final ReceiptLogScans scans;
+
+    /** When this primary first saw each ledger's fence confirmation, by the ledger's epoch. */
+    private final Map<Long, Long> confirmedAtMs = new TreeMap<>();
+
+    /** The last page of each provider's last scan, which tells its lag bound. */
+    private final Map<String, ReceiptPage> lastPages = new TreeMap<>();
+
     private boolean running;
     private boolean previewed;
 
@@ -40,6 +53,7 @@ final class ForcedRecovery {
     void start() {
         if (!getForcedLedgers().isEmpty()) {
             scope.repeat(CHECK_INTERVAL_MS, this::runNextStep);
+            scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
         }
     }
 
@@ -51,6 +65,9 @@ final class ForcedRecovery {
 
     private void runNextStep() {
         List<Ledger> ledgers = getForcedLedgers();
+        long nowMs = context.getMonotonicMs();
+        List<Ledger> confirmed = listConfirmedUnread();
+        confirmed.forEach(ledger -> confirmedAtMs.putIfAbsent(ledger.getEpoch(), nowMs));
         if (running
                 || ledgers.isEmpty()
                 || !context.getState()
@@ -59,25 +76,56 @@ final class ForcedRecovery {
                 || !context.getState().getLedgers().areAllReconciled()) {
             return;
         }
-        List<Ledger> unread = ledgers.stream()
-                .filter(ledger -> ledger.isFenceConfirmed() && !ledger.areReceiptsRead())
-                .toList();
+        List<String> banks = listBanks(ledgers);
+        List<Ledger> unread = selectPastLag(confirmed, banks, nowMs);
         List<Ledger> unclaimed = ledgers.stream()
                 .filter(ledger -> ledger.areReceiptsRead() && !ledger.areClaimsRebuilt())
                 .toList();
         if (!unread.isEmpty() || (!previewed && !ledgers.stream().allMatch(Ledger::areReceiptsRead))) {
             running = true;
-            List<String> banks = listBanks(ledgers);
             scanBanks(banks, isComplete -> {
                 previewed |= isComplete;
                 finishStep(
-                        isComplete && banks.containsAll(listBanks(ledgers)) ? unread : List.of(), Step.RECEIPTS_READ);
+                        isComplete && banks.containsAll(listBanks(ledgers))
+                                ? selectPastLag(unread, banks, nowMs)
+                                : List.of(),
+                        Step.RECEIPTS_READ);
             });
         } else if (!unclaimed.isEmpty()) {
             running = true;
             new ClaimRebuild(context, scope, commitLog, appender, () -> finishStep(unclaimed, Step.CLAIMS_REBUILT))
                     .start();
         }
+    }
+
+    private List<Ledger> listConfirmedUnread() {
+        return getForcedLedgers().stream()
+                .filter(ledger -> ledger.isFenceConfirmed() && !ledger.areReceiptsRead())
+                .toList();
+    }
+
+    /** Selects the ledgers for which a scan from {@code startedAtMs} shows every request that preceded their confirmation. */
+    private List<Ledger> selectPastLag(List<Ledger> confirmed, List<String> banks, long startedAtMs) {
+        long boundMs = banks.stream()
+                .filter(lastPages::containsKey)
+                .mapToLong(bank -> ReceiptLag.getBoundMs(context, requireNonNull(lastPages.get(bank))))
+                .max()
+                .orElse(0);
+        return confirmed.stream()
+                .filter(ledger -> startedAtMs >= getConfirmedAtMs(ledger) + boundMs)
+                .toList();
+    }
+
+    private long getConfirmedAtMs(Ledger confirmed) {
+        return confirmedAtMs.getOrDefault(confirmed.getEpoch(), context.getMonotonicMs());
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        listConfirmedUnread().stream()
+                .mapToLong(this::getConfirmedAtMs)
+                .max()
+                .ifPresent(sinceMs -> lastPages.forEach(
+                        (provider, page) -> ReceiptLag.reportWait(sink, context, provider, page, sinceMs)));
     }
 
     /** The unknown range may have changed the provider, so the one in force is not enough. */
@@ -95,6 +143,7 @@ final class ForcedRecovery {
     /** Scans the log of each of {@code banks} in turn, and stops at the first that does not answer. */
     private void scanBanks(List<String> banks, Consumer<Boolean> onFinished) {
         Consumer<Optional<ReceiptPage>> onScanned = lastPage -> {
+            lastPage.ifPresent(page -> lastPages.put(banks.getFirst(), page));
             if (lastPage.isPresent() && banks.size() > 1) {
                 scanBanks(banks.subList(1, banks.size()), onFinished);
             } else {

@@ -2,12 +2,14 @@ package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
@@ -16,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the new part of each provider's receipt log, once in every interval. If an open ledger has an assumption, the
- * first read begins at once, and its end removes that ledger's blocker. See journal/bank-evidence.md.
+ * first read begins at once. That ledger's blocker is removed by the end of a read that began late enough to show every
+ * request from before this epoch. See journal/bank-evidence.md.
  */
 final class ReceiptLogFollower {
     private static final long CHECK_INTERVAL_MS = 50;
@@ -34,7 +38,12 @@ final class ReceiptLogFollower {
         long retryDelayMs = MIN_RETRY_DELAY_MS;
         long reachedEndAtMs;
         long coveredUntilMs = Long.MIN_VALUE;
+        long createdAtMs;
         boolean running;
+
+        /** The last page of a scan that began too early to end {@link #blocksSending}. */
+        @Nullable
+        ReceiptPage prematurePage;
 
         /** Whether an assumption waits for the end of this log. */
         boolean blocksSending;
@@ -111,7 +120,8 @@ final class ReceiptLogFollower {
     private Subscription createSubscription(String provider, boolean blocksSending) {
         Subscription subscription = new Subscription();
         subscription.blocksSending = blocksSending;
-        subscription.reachedEndAtMs = context.getMonotonicMs();
+        subscription.createdAtMs = context.getMonotonicMs();
+        subscription.reachedEndAtMs = subscription.createdAtMs;
         subscription.nextScanAtMs = subscription.reachedEndAtMs
                 + (blocksSending || !state.hasReadReceiptLog(provider) ? 0 : getIntervalMs() / 2);
         return subscription;
@@ -121,18 +131,25 @@ final class ReceiptLogFollower {
         boolean isPeriodic = !subscription.blocksSending;
         subscription.running = true;
         // A gateway may answer a periodic scan with a last page that is up to one interval old.
-        long coveredUntilMs = context.getMonotonicMs() - getIntervalMs();
+        long startedAtMs = context.getMonotonicMs();
+        long coveredUntilMs = startedAtMs - getIntervalMs();
         scans.scanNewReceipts(provider, isPeriodic, lastPage -> {
             long nowMs = context.getMonotonicMs();
             subscription.running = false;
             if (lastPage.isPresent()) {
-                subscription.blocksSending = false;
+                ReceiptPage page = lastPage.orElseThrow();
+                long visibleAtMs = subscription.createdAtMs + ReceiptLag.getBoundMs(context, page);
+                subscription.blocksSending &= startedAtMs < visibleAtMs
+                        && state.getLedgers().findPossibleRestore().isPresent();
+                subscription.prematurePage = subscription.blocksSending ? page : null;
                 subscription.reachedEndAtMs = nowMs;
                 commitLog.awaitAllApplied(() -> subscription.coveredUntilMs = coveredUntilMs);
                 subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
-                subscription.nextScanAtMs = nowMs + lastPage.orElseThrow().getNextRoundDelayMs();
+                subscription.nextScanAtMs = Math.min(
+                        nowMs + page.getNextRoundDelayMs(), subscription.blocksSending ? visibleAtMs : Long.MAX_VALUE);
                 startDueScans();
             } else {
+                subscription.prematurePage = null;
                 subscription.nextScanAtMs = nowMs + subscription.retryDelayMs;
                 subscription.retryDelayMs = Math.min(
                         2 * subscription.retryDelayMs, isPeriodic ? getIntervalMs() : MAX_BLOCKED_RETRY_DELAY_MS);
@@ -189,6 +206,10 @@ final class ReceiptLogFollower {
                     "Confirm the fence, sign off, and run the later payrolls again. See docs/backups.md.");
         }
         subscriptions.forEach((provider, subscription) -> {
+            if (subscription.prematurePage != null) {
+                ReceiptLag.reportWait(sink, context, provider, subscription.prematurePage, subscription.createdAtMs);
+                return;
+            }
             boolean isBlocked = subscription.blocksSending
                     || (provider.equals(state.getConfiguration().getProvider()) && !state.hasReadReceiptLog(provider));
             long maxAgeMs = isBlocked ? BLOCKED_WARNING_MS : WARNING_INTERVAL_COUNT * getIntervalMs();

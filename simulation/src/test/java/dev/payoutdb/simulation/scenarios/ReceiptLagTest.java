@@ -1,0 +1,102 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.ClusterImage;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.external.BankFaults;
+import java.util.List;
+
+/** A bank whose log shows receipts late. The bank itself fails a test at a key's second arrival. */
+class ReceiptLagTest extends ForcedScenario {
+    private static final long LAG_MS = 25_000;
+    private static final BankFaults LAGGING_LOG = new BankFaults(0, 0, 0, 0, 0, 1, LAG_MS);
+
+    private static ClusterConfig createConfig() {
+        return new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, LAG_MS);
+    }
+
+    private String writeUnsentPayout() {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        cluster.runFor(3_000);
+        return key;
+    }
+
+    /** Lets the history that is about to be lost pay {@code key}. */
+    private void payWithLaggingReceipt(String key) {
+        bank.setFaults(LAGGING_LOG);
+        setBankConnected(true);
+        awaitReceipts(List.of(key));
+        bank.clearFaults();
+    }
+
+    private void finishRecoveryAtOnce(String key) {
+        confirmAndSignOff(0);
+        operator.setOutboxPaused(0, false);
+        cluster.runFor(OBSERVATION_MS);
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void readsTheLogAgainAfterTheLagBoundInAForcedFailover(long seed) {
+        start(seed, createConfig().setOneRegionWitnesses());
+        String key = writeUnsentPayout();
+        stallReplication();
+        payWithLaggingReceipt(key);
+        loseEast();
+        forceFailover();
+
+        finishRecoveryAtOnce(key);
+    }
+
+    @SeededTest
+    void readsTheLogAgainAfterTheLagBoundInARestore(long seed) {
+        start(seed, createConfig());
+        String key = writeUnsentPayout();
+        ShardBackup backup = ShardBackup.create(westReplica);
+        payWithLaggingReceipt(key);
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(3_000);
+
+        finishRecoveryAtOnce(key);
+    }
+
+    @SeededTest
+    void detectsOldDisksByAReceiptThatAppearsLate(long seed) {
+        start(seed, createConfig());
+        String key = writeUnsentPayout();
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        awaitPromotionAfter(cluster::healAll);
+        setBankConnected(true);
+        bank.setFaults(LAGGING_LOG);
+        cluster.runUntil("the bank receives the payout", 2 * TIMEOUT_MS, () -> bank.findReceipt(key) != null);
+        image.restoreDisks();
+        cluster.healAll();
+
+        cluster.runUntil(
+                "a restore epoch starts",
+                2 * TIMEOUT_MS,
+                () -> getNewestLedger().getStart().getCause() == PromotionCause.RESTORE);
+        cluster.runFor(3_000);
+        finishRecoveryAtOnce(key);
+    }
+
+    @SeededTest
+    void waitsForNoLagBoundInANewClusterOrAnOrdinaryFailover(long seed) {
+        start(seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 3_600_000));
+        String key = writeUnsentPayout();
+
+        awaitPromotionAfter(firstPrimary::destroy);
+        setBankConnected(true);
+
+        awaitReceipts(List.of(key));
+        assertThat(getModel().areLedgersSignedOff()).isTrue();
+    }
+}
