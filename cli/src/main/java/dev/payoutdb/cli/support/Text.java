@@ -1,13 +1,13 @@
 package dev.payoutdb.cli.support;
 
 import dev.payoutdb.client.ApiJson;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.text.ControlCharacters;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Currency;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ public final class Text {
     }
 
     public static BigDecimal toMajorUnits(BigInteger amountMinor, String currency) {
-        return new BigDecimal(amountMinor, Currency.getInstance(currency).getDefaultFractionDigits());
+        return new BigDecimal(amountMinor, PayoutValidator.getFractionDigits(currency));
     }
 
     /** Returns the exact amount in major units, with thousands separators. */

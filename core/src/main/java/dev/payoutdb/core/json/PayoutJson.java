@@ -272,6 +272,11 @@ public final class PayoutJson {
             if (parser.nextToken() == JsonToken.VALUE_NULL) {
                 continue;
             }
+            if (isEcho && name.equals("holder_name") && parser.currentToken() != JsonToken.VALUE_STRING) {
+                // The name moves no money, so a value in a bank's own form is dropped.
+                parser.skipChildren();
+                continue;
+            }
             String value = readString(parser, prefix, name);
             switch (name) {
                 case "routing_number" -> destination.setRoutingNumber(value);

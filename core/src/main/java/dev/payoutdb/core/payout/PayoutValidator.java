@@ -1,5 +1,6 @@
 package dev.payoutdb.core.payout;
 
+import com.google.common.base.Ascii;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.MetadataEntry;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -34,15 +35,7 @@ public final class PayoutValidator {
 
     /** Checks every limit, and that the metadata is in canonical order. */
     public static void validate(PayoutRequest request) throws InvalidPayoutException {
-        validateKey("idempotency_key", request.getIdempotencyKey());
-        validateAccountId("account_id", request.getAccountId());
-        if (request.getAmountMinor() < 1 || request.getAmountMinor() > MAX_AMOUNT_MINOR) {
-            throw createAmountError();
-        }
-        if (!CURRENCY_CODES.contains(request.getCurrency())) {
-            throw new InvalidPayoutException(
-                    "currency", "must be an upper-case ISO 4217 code that has a minor unit, such as USD");
-        }
+        validateEvidenceFields(request);
         if (!request.hasDestination()) {
             throw new InvalidPayoutException("destination", "is required");
         }
@@ -55,12 +48,6 @@ public final class PayoutValidator {
         validateIdentifier("destination.holder_name", destination.getHolderName(), MAX_HOLDER_NAME_LENGTH);
         validateText("reference", request.getReference(), MAX_REFERENCE_LENGTH);
         validateMetadata(request.getMetadataList());
-        if (!request.getReplaces().isEmpty()) {
-            validateKey("replaces", request.getReplaces());
-            if (request.getReplaces().equals(request.getIdempotencyKey())) {
-                throw new InvalidPayoutException("replaces", "must differ from idempotency_key");
-            }
-        }
         // A replacement's keys do not count, or a payout near the limit could not be paid again.
         int byteCount = request.getReplaces().isEmpty()
                 ? request.getSerializedSize()
@@ -74,6 +61,31 @@ public final class PayoutValidator {
                     "metadata",
                     "makes the payout %d bytes long, and the limit is %d".formatted(byteCount, MAX_BODY_BYTES));
         }
+    }
+
+    /** Checks the fields that a payout's evidence copies, and that indexes and totals rely on. */
+    public static void validateEvidenceFields(PayoutRequest request) throws InvalidPayoutException {
+        validateKey("idempotency_key", request.getIdempotencyKey());
+        validateAccountId("account_id", request.getAccountId());
+        if (request.getAmountMinor() < 1 || request.getAmountMinor() > MAX_AMOUNT_MINOR) {
+            throw createAmountError();
+        }
+        if (!CURRENCY_CODES.contains(request.getCurrency())) {
+            throw new InvalidPayoutException(
+                    "currency", "must be an upper-case ISO 4217 code that has a minor unit, such as USD");
+        }
+        if (!request.getReplaces().isEmpty()) {
+            validateKey("replaces", request.getReplaces());
+            if (request.getReplaces().equals(request.getIdempotencyKey())) {
+                throw new InvalidPayoutException("replaces", "must differ from idempotency_key");
+            }
+        }
+    }
+
+    /** Returns the digits of the minor unit of {@code currency}, or 0 for an unknown code, which a bank's receipt may have. */
+    public static int getFractionDigits(String currency) {
+        String code = Ascii.toUpperCase(currency);
+        return CURRENCY_CODES.contains(code) ? Currency.getInstance(code).getDefaultFractionDigits() : 0;
     }
 
     /** Checks an idempotency key that was read from {@code field}. */

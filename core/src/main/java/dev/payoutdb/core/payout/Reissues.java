@@ -1,5 +1,6 @@
 package dev.payoutdb.core.payout;
 
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -47,6 +48,8 @@ public final class Reissues {
         return Protos.parse(PayoutRequest.parser(), original.getBody()).toBuilder()
                 .setIdempotencyKey(deriveKey(originalKey))
                 .setReplaces(originalKey)
+                // A body or a row that comes from the bank's receipt may have the code in lower case.
+                .setCurrency(Ascii.toUpperCase(original.getEvidence().getCurrency()))
                 .build();
     }
 }

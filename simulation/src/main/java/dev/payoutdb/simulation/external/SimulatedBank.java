@@ -96,6 +96,11 @@ public final class SimulatedBank {
         logArrival(payout);
     }
 
+    /** Appends {@code entry} to the log as it is. Lookups omit it, and no rule of the bank applies to it. */
+    public void addLogEntry(Receipt entry) {
+        arrivals.add(new Arrival(entry, world.scheduler().getNowMs()));
+    }
+
     /** Rejects every cursor until the log is read from its start. */
     public void expireCursors() {
         cursorsExpired = true;

@@ -1,10 +1,12 @@
 package dev.payoutdb.server.gateway.http;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
@@ -17,11 +19,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The request and reply bodies of the HTTP provider API. */
 final class ProviderJson {
     private static final int ESTIMATED_PAYOUT_BYTES = 300;
     private static final int MAX_CODE_LENGTH = 64;
+
+    private static final Set<String> ARRIVAL_RESULTS = Set.of("paid", "declined");
 
     private ProviderJson() {}
 
@@ -67,7 +73,60 @@ final class ProviderJson {
      * error, because an empty page may be taken as evidence. An invalid receipt is returned with its reason.
      */
     static ReadResult decodeReceipts(byte[] json, String listField) {
-        try (JsonParser parser = PayoutJson.FACTORY.createParser(json)) {
+        try {
+            return readPage(PayoutJson.FACTORY, json, listField);
+        } catch (IOException _) {
+            return decodeMalformedReceipts(json, listField);
+        }
+    }
+
+    /** The log never drops an entry, so one malformed value must not fail its page. */
+    private static ReadResult decodeMalformedReceipts(byte[] json, String listField) {
+        try {
+            ReadResult read =
+                    readPage(MalformedJson.LENIENT_FACTORY, MalformedJson.replaceInvalidSequences(json), listField);
+            return read instanceof ReadResult.Page(List<Receipt> receipts, String nextCursor)
+                    ? new ReadResult.Page(
+                            receipts.stream()
+                                    .map(ProviderJson::invalidateIfDamaged)
+                                    .toList(),
+                            nextCursor)
+                    : read;
+        } catch (IOException e) {
+            return new ReadResult.Failed(PayoutJson.describeSyntaxError(e));
+        }
+    }
+
+    /** A damaged identifier would name another payout, account or receipt than the bank meant. */
+    private static Receipt invalidateIfDamaged(Receipt receipt) {
+        PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        String key = receipt.getIdempotencyKey();
+        if (Stream.of(
+                        key,
+                        receipt.getReceiptId(),
+                        receipt.getReturnedReceiptId(),
+                        echo.getAccountId(),
+                        echo.getReplaces())
+                .noneMatch(ProviderJson::isDamaged)) {
+            return receipt;
+        }
+        return BankProvider.createInvalidReceipt(
+                        isDamaged(key) ? "" : key,
+                        receipt.getReceiptId(),
+                        receipt.getMayBeReplacement() || !echo.getReplaces().isEmpty(),
+                        "an identifier has invalid UTF-8 or an invalid escape")
+                .toBuilder()
+                .setMayBeReturn(receipt.getMayBeReturn()
+                        || !receipt.getReturnedReceiptId().isEmpty())
+                .build();
+    }
+
+    private static boolean isDamaged(String identifier) {
+        return identifier.contains(MalformedJson.REPLACEMENT_CHARACTER);
+    }
+
+    private static ReadResult readPage(JsonFactory factory, byte[] json, String listField) throws IOException {
+        try (JsonParser parser = factory.createParser(json)) {
             List<Receipt> receipts = null;
             String nextCursor = "";
             boolean hasMore = false;
@@ -92,8 +151,6 @@ final class ProviderJson {
             return receipts == null
                     ? new ReadResult.Failed("The reply has no array named " + listField)
                     : new ReadResult.Page(receipts, nextCursor);
-        } catch (IOException e) {
-            return new ReadResult.Failed(PayoutJson.describeSyntaxError(e));
         }
     }
 
@@ -106,12 +163,13 @@ final class ProviderJson {
         }
     }
 
-    /** Reads the value at {@code offset} again, for its key, its receipt ID and the presence of {@code replaces}. */
+    /** Reads the value at {@code offset} again, for its key, its receipt ID, its result and the presence of {@code replaces}. */
     private static Receipt readInvalidReceipt(byte[] json, int offset, String reason) throws IOException {
         String idempotencyKey = "";
         String receiptId = "";
+        String result = "";
         boolean mayBeReplacement = false;
-        try (JsonParser parser = PayoutJson.FACTORY.createParser(json, offset, json.length - offset)) {
+        try (JsonParser parser = MalformedJson.LENIENT_FACTORY.createParser(json, offset, json.length - offset)) {
             boolean isObject = json[offset] == '{' && parser.nextToken() == JsonToken.START_OBJECT;
             for (String name = isObject ? parser.nextFieldName() : null; name != null; name = parser.nextFieldName()) {
                 parser.nextToken();
@@ -119,13 +177,17 @@ final class ProviderJson {
                     idempotencyKey = parser.getValueAsString("");
                 } else if (name.equals("receipt_id")) {
                     receiptId = parser.getValueAsString("");
+                } else if (name.equals("result")) {
+                    result = Ascii.toLowerCase(parser.getValueAsString(""));
                 } else if (name.equals("replaces")) {
                     mayBeReplacement |= !parser.hasToken(JsonToken.VALUE_NULL);
                 }
                 parser.skipChildren();
             }
         }
-        return BankProvider.createInvalidReceipt(idempotencyKey, receiptId, mayBeReplacement, reason);
+        return BankProvider.createInvalidReceipt(idempotencyKey, receiptId, mayBeReplacement, reason).toBuilder()
+                .setMayBeReturn(!ARRIVAL_RESULTS.contains(result))
+                .build();
     }
 
     private static Receipt readReceipt(JsonParser parser) throws IOException, InvalidPayoutException {

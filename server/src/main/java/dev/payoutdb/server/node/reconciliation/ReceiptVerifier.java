@@ -1,7 +1,10 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.base.Ascii;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PaymentHash;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.LedgerUpdate;
@@ -41,8 +44,8 @@ final class ReceiptVerifier {
     private final UnexplainedReceiptAppender unexplained;
     private final ShardState state;
 
-    /** The receipt IDs that are appended and not yet applied, by key. */
-    private final Map<String, String> unappliedReceiptIds = new HashMap<>();
+    /** The receipts that are appended and not yet applied, by key. */
+    private final Map<String, Receipt> unappliedReceipts = new HashMap<>();
 
     private long contradictionPosition;
 
@@ -84,8 +87,9 @@ final class ReceiptVerifier {
                 state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
         int contradictionCount = 0;
         List<Receipt> returns = new ArrayList<>();
-        for (Receipt receipt : receipts) {
-            StoredPayoutOrBuilder payout = state.findPayoutView(receipt.getIdempotencyKey());
+        for (Receipt received : receipts) {
+            StoredPayoutOrBuilder payout = state.findPayoutView(received.getIdempotencyKey());
+            Receipt receipt = payout == null && forcedEpoch != 0 ? normalizeEcho(received) : received;
             boolean isBeingReconstructed =
                     forcedEpoch != 0 && appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0;
             if ((payout != null || isBeingReconstructed)
@@ -116,8 +120,7 @@ final class ReceiptVerifier {
                 if (concernsLedger) {
                     appendContradiction(contradiction, source);
                 }
-                if (payout != null
-                        && !receipt.getReceiptId().equals(unappliedReceiptIds.get(receipt.getIdempotencyKey()))) {
+                if ((payout != null || isBeingReconstructed) && !isUnapplied(receipt)) {
                     outcome.addConflicts(ReceiptConflicts.create(receipt, contradiction.getExplanation()));
                 }
             }
@@ -126,15 +129,39 @@ final class ReceiptVerifier {
             List<Receipt> settled = outcome.getReceiptsList();
             commitLog.awaitApplied(
                     commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
-                    () -> settled.forEach(receipt -> unappliedReceiptIds.remove(receipt.getIdempotencyKey())));
+                    () -> settled.forEach(receipt -> unappliedReceipts.remove(receipt.getIdempotencyKey())));
         }
         returns.forEach(this::appendReturn);
         return contradictionCount;
     }
 
+    /** Returns {@code receipt} with a body that may become a payout, or as an invalid receipt if its echo cannot. */
+    private Receipt normalizeEcho(Receipt receipt) {
+        if (receipt.getBody().isEmpty()
+                || !receipt.getReturnedReceiptId().isEmpty()
+                || state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey())) {
+            return receipt;
+        }
+        PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        PayoutRequest request = echo.toBuilder()
+                .setCurrency(Ascii.toUpperCase(echo.getCurrency()))
+                .build();
+        try {
+            PayoutValidator.validateEvidenceFields(request);
+            return receipt.toBuilder().setBody(request.toByteString()).build();
+        } catch (InvalidPayoutException e) {
+            return receipt.toBuilder()
+                    .clearBody()
+                    .setInvalidReason(String.valueOf(e.getMessage()))
+                    .setMayBeReplacement(!echo.getReplaces().isEmpty())
+                    .build();
+        }
+    }
+
     /** A partial return must not permit a replacement for the whole amount. */
     private boolean returnsOtherContent(Receipt returned, StoredPayoutOrBuilder payout) {
-        String ownReceiptId = unappliedReceiptIds.getOrDefault(returned.getIdempotencyKey(), payout.getReceiptId());
+        Receipt unapplied = unappliedReceipts.get(returned.getIdempotencyKey());
+        String ownReceiptId = unapplied == null ? payout.getReceiptId() : unapplied.getReceiptId();
         return returned.getReturnedReceiptId().equals(ownReceiptId)
                 && !PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), returned);
     }
@@ -173,7 +200,9 @@ final class ReceiptVerifier {
             Receipt receipt, @Nullable StoredPayoutOrBuilder payout, boolean hasUnknownRange) {
         boolean isRelevant = payout == null
                 ? hasUnknownRange
-                : payout.getReceiptId().isEmpty() || !payout.getReceiptId().equals(receipt.getReceiptId());
+                : receipt.getMayBeReturn()
+                        || payout.getReceiptId().isEmpty()
+                        || !payout.getReceiptId().equals(receipt.getReceiptId());
         if (!isRelevant) {
             return null;
         }
@@ -203,10 +232,7 @@ final class ReceiptVerifier {
         }
         appender.reconstructBody(payout, receipt, source);
         if (!payout.getReceiptId().isEmpty()) {
-            boolean isResultEqual = receipt.getDeclined() == PayoutRules.isDeclinedOnArrival(payout);
-            return isResultEqual
-                    ? explainSecondReceipt(payout.getReceiptId(), receipt)
-                    : "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
+            return explainSecondReceipt(payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout), receipt);
         }
         String secondReceipt = addToOutcome(receipt, outcome);
         boolean isUnsent = PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy();
@@ -254,7 +280,7 @@ final class ReceiptVerifier {
     /** A forced failover may have lost the payout that {@code request} replaces, or only its cancellation. */
     private void withholdReplacedPayout(PayoutRequest request, Receipt receipt) {
         // An original with a receipt of its own is never sent again, as when the bank declined or returned it.
-        if (request.getReplaces().isEmpty() || unappliedReceiptIds.containsKey(request.getReplaces())) {
+        if (request.getReplaces().isEmpty() || unappliedReceipts.containsKey(request.getReplaces())) {
             return;
         }
         StoredPayoutOrBuilder original = state.findPayoutView(request.getReplaces());
@@ -294,15 +320,27 @@ final class ReceiptVerifier {
     }
 
     private @Nullable String addToOutcome(Receipt receipt, BatchOutcome.Builder outcome) {
-        String appendedId = unappliedReceiptIds.putIfAbsent(receipt.getIdempotencyKey(), receipt.getReceiptId());
-        if (appendedId != null) {
-            return explainSecondReceipt(appendedId, receipt);
+        Receipt appended = unappliedReceipts.putIfAbsent(receipt.getIdempotencyKey(), receipt);
+        if (appended != null) {
+            return explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt);
         }
         outcome.addReceipts(BatchMonitor.toEvidence(receipt));
         return null;
     }
 
-    private static @Nullable String explainSecondReceipt(String knownReceiptId, Receipt receipt) {
+    /** Returns whether {@code receipt} repeats the ID and the result of the unapplied receipt of its key. */
+    private boolean isUnapplied(Receipt receipt) {
+        Receipt appended = unappliedReceipts.get(receipt.getIdempotencyKey());
+        return appended != null
+                && !receipt.getMayBeReturn()
+                && explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt) == null;
+    }
+
+    private static @Nullable String explainSecondReceipt(
+            String knownReceiptId, boolean isKnownDeclined, Receipt receipt) {
+        if (receipt.getDeclined() != isKnownDeclined) {
+            return "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
+        }
         return knownReceiptId.equals(receipt.getReceiptId())
                 ? null
                 : "The provider has two receipts for this key: receipt_id=%s and receipt_id=%s."

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProviderJsonTest {
     private static final String VALID_RECEIPT = """
@@ -32,7 +35,8 @@ class ProviderJsonTest {
             String original, String replacement, String expectedKey, String expectedId, String expectedField) {
         Receipt receipt = decodeBetweenValidReceipts(VALID_RECEIPT.replace(original, replacement));
         assertThat(receipt.getInvalidReason()).contains(expectedField);
-        assertThat(receipt)
+        assertThat(receipt.getMayBeReturn()).isEqualTo(original.equals("\"paid\""));
+        assertThat(receipt.toBuilder().clearMayBeReturn().build())
                 .isEqualTo(
                         BankProvider.createInvalidReceipt(expectedKey, expectedId, false, receipt.getInvalidReason()));
     }
@@ -66,6 +70,9 @@ class ProviderJsonTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "A"}   | "A", "bank": {"name": "B"}}
+            "A"}   | {"first": "A", "last": ["B"]}}
+            "A"}   | 7}
+            "USD"  | "USD", "fee": NaN, "rate": .5, "sequence": 007
             "paid" | "PAID", "replaces": ""
             "USD"  | "USD", "reference": 7
             "USD"  | "USD", "metadata": {"trace": {"id": 1}, "a": "b"}
@@ -98,6 +105,74 @@ class ProviderJsonTest {
     @Test
     void failsAPageThatEndsInsideAnInvalidReceipt() {
         assertThat(decodePage("{\"data\": [{\"amount_minor\": \"5\", ")).isInstanceOf(ReadResult.Failed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"holder_name\": \"A@\"}",
+                "{\"holder_name\": \"A\", \"bank@\": 1}",
+                "{\"holder_name\": \"A\"}, \"reference\": \"@x\"",
+                "{\"holder_name\": \"A\"}, \"metadata\": {\"@\": \"@\"}",
+                "{\"holder_name\": \"A\"}, \"note\": [\"@\"]"
+            })
+    void acceptsAReceiptWithRandomBytesInAFieldThatMovesNoMoney(String destination) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < 500; index++) {
+            List<Receipt> receipts =
+                    decodeWithRandomBytes(VALID_RECEIPT.replace("{\"holder_name\": \"A\"}", destination), random);
+            assertThat(receipts)
+                    .extracting(Receipt::getPaymentHash)
+                    .hasSize(3)
+                    .containsOnly(receipts.getFirst().getPaymentHash());
+            assertThat(receipts.getLast()).isEqualTo(receipts.getFirst());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k1", "r1", "Zoë", "USD", "paid"})
+    void keepsTheOtherReceiptsBesideRandomBytesInAnyField(String value) {
+        SplittableRandom random = new SplittableRandom(1);
+        Receipt expected = decodeWithRandomBytes(VALID_RECEIPT, random).getFirst();
+        for (int index = 0; index < 500; index++) {
+            assertThat(decodeWithRandomBytes(VALID_RECEIPT.replace(value, value + "@"), random))
+                    .hasSize(3)
+                    .startsWith(expected)
+                    .endsWith(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"k1, ''", "r1, k1", "Zoë, k1"})
+    void returnsAnInvalidReceiptForADamagedIdentifier(String identifier, String expectedKey) {
+        Receipt receipt = decodeBetweenValidReceipts(VALID_RECEIPT.replace(identifier, identifier + "\\x"));
+        assertThat(receipt.getIdempotencyKey()).isEqualTo(expectedKey);
+    }
+
+    /** Decodes {@code value} between two valid receipts, with each {@code @} replaced by bytes that do not end a string. */
+    private static List<Receipt> decodeWithRandomBytes(String value, SplittableRandom random) {
+        List<String> escapes = List.of("\\x", "\\u12 ", "\\ud83d", "\\ude00", "\\ud83d\\ude00", "\\\\", "\\\"");
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        for (byte templateByte : "{\"data\": [%s, %s, %s]}"
+                .formatted(VALID_RECEIPT, value, VALID_RECEIPT)
+                .getBytes(StandardCharsets.UTF_8)) {
+            if (templateByte != '@') {
+                json.write(templateByte);
+                continue;
+            }
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                switch (random.nextInt(4)) {
+                    case 0 -> json.write(random.nextInt(0x20));
+                    case 1 ->
+                        json.writeBytes(
+                                escapes.get(random.nextInt(escapes.size())).getBytes(StandardCharsets.UTF_8));
+                    default -> json.write(random.nextInt(0x80, 0x100));
+                }
+            }
+        }
+        ReadResult read = ProviderJson.decodeReceipts(json.toByteArray(), "data");
+        assertThat(read).as(json.toString(StandardCharsets.ISO_8859_1)).isInstanceOf(ReadResult.Page.class);
+        return ((ReadResult.Page) read).receipts();
     }
 
     private static Receipt decodeBetweenValidReceipts(String value) {

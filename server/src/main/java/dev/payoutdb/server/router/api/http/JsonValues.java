@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router.api.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.GapStatus;
@@ -11,7 +12,6 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 
@@ -137,7 +137,7 @@ public final class JsonValues {
 
     /** Returns the exact amount in major units. */
     public static String formatAmount(BigInteger amountMinor, String currency) {
-        return new BigDecimal(amountMinor, Currency.getInstance(currency).getDefaultFractionDigits()).toPlainString();
+        return new BigDecimal(amountMinor, PayoutValidator.getFractionDigits(currency)).toPlainString();
     }
 
     /** Writes {@code total} with {@code amountMinor} as its amount. */

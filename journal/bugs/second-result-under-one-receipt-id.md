@@ -1,0 +1,17 @@
+# A second result under the payment's receipt ID was dropped
+
+**Found by** a model, testing payroll files against a mock bank.
+
+**How it showed.** The bank logged `returned`, `reversed` or `failed` under the payment's own `receipt_id`. The payouts stayed `paid`, and `status` said OK.
+
+**Cause.** `ReceiptVerifier` took every invalid entry with the payout's receipt ID for a damaged copy of that receipt. It also compared only the
+IDs of two entries on one page, so `declined` after `paid` was dropped there. The findings of a key without a payout were also told apart only by ID.
+
+**Fix.** An invalid entry has `may_be_return` unless its result is `paid` or `declined`, and such an entry is always a conflict. Entries with one ID
+are equal only if their results are.
+
+**Not built.** Taking such an entry for a whole return. A status such as `reversed` has no defined amount, and a wrong guess permits a second payment.
+
+**Cost.** A bank that logs harmless status events opens a conflict for each payout. Entries that 0.4.0 has read and dropped are not read again; `audit` lists them.
+
+**Test.** `BankEchoTest.opensAConflictForAnUnreadableResultUnderThePaymentsReceiptId` and `opensAConflictForASecondResultOnThePageOfTheReceipt`.

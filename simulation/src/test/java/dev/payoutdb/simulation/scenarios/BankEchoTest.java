@@ -1,0 +1,123 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Contradiction;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.simulation.external.BankFaults;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Entries of the bank's log that differ from what was sent, or from what the API defines. */
+class BankEchoTest extends ForcedScenario {
+    private static final long SEED = 2;
+
+    @Test
+    void rebuildsOnlyValidPayoutsFromTheBanksEcho() {
+        startWithOneRegion(SEED, 1);
+        PayoutRequest lost = writeLostPayout();
+        List<PayoutRequest> invalid = List.of(
+                createRequest().toBuilder().setCurrency("840").build(),
+                createRequest().toBuilder().setCurrency("XXX").build(),
+                createRequest().toBuilder().setAmountMinor(Long.MAX_VALUE).build(),
+                createRequest().toBuilder()
+                        .setIdempotencyKey("cycle")
+                        .setReplaces("cycle")
+                        .build());
+        invalid.forEach(echo -> bank.addLogEntry(BankProvider.createReceipt(echo, echo.getIdempotencyKey(), false)));
+        bank.addLogEntry(BankProvider.createReceipt(
+                lost.toBuilder()
+                        .setCurrency(lost.getCurrency().toLowerCase(Locale.ROOT))
+                        .build(),
+                "lower",
+                true));
+
+        rebuildFromTheLog();
+
+        StoredPayout rebuilt = awaitState(lost.getIdempotencyKey(), PayoutState.DECLINED);
+        assertThat(rebuilt.getEvidence().getCurrency()).isEqualTo(lost.getCurrency());
+        assertThat(Reissues.createRequest(rebuilt).getCurrency()).isEqualTo(lost.getCurrency());
+        assertThat(getModel().getPayouts()).hasSize(1);
+        assertThat(getNewestLedger().getContradictions())
+                .extracting(Contradiction::getIdempotencyKey)
+                .containsAll(
+                        invalid.stream().map(PayoutRequest::getIdempotencyKey).toList());
+    }
+
+    @Test
+    void attachesTheSecondReceiptOfARebuiltPayout() {
+        startWithOneRegion(SEED, 1);
+        PayoutRequest lost = writeLostPayout();
+        bank.addLogEntry(BankProvider.createReceipt(lost, "first", true));
+        bank.addLogEntry(BankProvider.createReceipt(lost, "second", false));
+
+        rebuildFromTheLog();
+
+        assertThat(readPayout(lost.getIdempotencyKey()).getConflictOpen()).isTrue();
+    }
+
+    @Test
+    void opensAConflictForAnUnreadableResultUnderThePaymentsReceiptId() {
+        start(SEED);
+        String key = writePayout();
+        awaitState(key, PayoutState.PAID);
+
+        bank.addLogEntry(createUnreadableResult(
+                key, requireNonNull(bank.findReceipt(key)).getReceiptId()));
+
+        assertThat(awaitPayout(key, StoredPayout::getConflictOpen).getState()).isEqualTo(PayoutState.PAID);
+    }
+
+    @Test
+    void opensAConflictForASecondResultOnThePageOfTheReceipt() {
+        start(SEED);
+        bank.setFaults(BankFaults.createLostRequests());
+        List<PayoutRequest> requests = List.of(createRequest(), createRequest());
+        requests.forEach(request -> awaitState(write(createSession(), request), PayoutState.UNCERTAIN));
+
+        bank.addLogEntry(BankProvider.createReceipt(requests.getFirst(), "first", false));
+        bank.addLogEntry(BankProvider.createReceipt(requests.getFirst(), "first", true));
+        bank.addLogEntry(BankProvider.createReceipt(requests.getLast(), "last", false));
+        bank.addLogEntry(createUnreadableResult(requests.getLast().getIdempotencyKey(), "last"));
+
+        requests.forEach(request -> awaitPayout(request.getIdempotencyKey(), StoredPayout::getConflictOpen));
+    }
+
+    private static Receipt createUnreadableResult(String key, String receiptId) {
+        return BankProvider.createInvalidReceipt(key, receiptId, false, "result must be paid, declined or returned")
+                .toBuilder()
+                .setMayBeReturn(true)
+                .build();
+    }
+
+    private PayoutRequest writeLostPayout() {
+        setBankConnected(false);
+        stallReplication();
+        cluster.runFor(1_000);
+        PayoutRequest request = createRequest();
+        write(createSession(), request);
+        loseEast();
+        setBankConnected(true);
+        return request;
+    }
+
+    /** Only the first read of the log, which precedes the fence confirmation, takes place. */
+    private void rebuildFromTheLog() {
+        forceFailover();
+        runUntil("a payout is rebuilt", () -> !getModel().getPayouts().isEmpty());
+        cluster.runFor(1_000);
+    }
+
+    /** The final audit expects a log that only the clients' payouts have caused. The monitor still checks each step. */
+    @Override
+    @AfterEach
+    void auditFinalState() {}
+}
