@@ -8,6 +8,9 @@ import java.util.Optional;
 
 /** What a payout's row says about its money. */
 public final class PayoutOutcomes {
+    /** The ID of the conflicting receipt of a withheld key. */
+    public static final String UNIDENTIFIED_RECEIPT_ID = "unidentified";
+
     private PayoutOutcomes() {}
 
     /** Returns whether the payout is paid, or a conflicting receipt may have moved money under its key. */
@@ -34,21 +37,40 @@ public final class PayoutOutcomes {
                 || needsReplacement(payout);
     }
 
-    /** Returns whether the payout failed, and nobody has replaced or withdrawn it. */
+    /**
+     * Returns whether the payout failed, and nobody has replaced or withdrawn it. A conflicting receipt forbids the
+     * replacement, but does not prove that the worker has the money.
+     */
     public static boolean needsReplacement(StoredPayoutOrBuilder payout) {
-        return endsUnpaidChain(payout) && !payout.hasCancelledBy() && !payout.hasWrittenOffBy();
+        return endsUnpaidChain(payout) && !isClosedOnRequest(payout);
     }
 
     /** Returns whether the payout was cancelled on request or written off, and is neither paid nor replaced. */
     public static boolean isWithdrawn(StoredPayoutOrBuilder payout) {
-        return (payout.hasCancelledBy() || payout.hasWrittenOffBy()) && endsUnpaidChain(payout);
+        return endsUnpaidChain(payout) && isClosedOnRequest(payout);
+    }
+
+    /** Returns whether the payout failed, but the bank may have paid it or a payout that it replaces. */
+    public static boolean isDisputed(StoredPayoutOrBuilder payout) {
+        return isDeclinedOrCancelled(payout) && (payout.getReplacesPaidPayout() || mayBePaid(payout));
     }
 
     private static boolean endsUnpaidChain(StoredPayoutOrBuilder payout) {
         return isDeclinedOrCancelled(payout)
                 && payout.getReplacedBy().isEmpty()
-                && !payout.getReplacesPaidPayout()
-                && !mayBePaid(payout);
+                && (!payout.getReplacesPaidPayout() || payout.getReplacesDisputedPayout());
+    }
+
+    private static boolean isClosedOnRequest(StoredPayoutOrBuilder payout) {
+        return payout.hasCancelledBy() || payout.hasWrittenOffBy() || isCancelledWithheldKey(payout);
+    }
+
+    /** An operator cancels a withheld key because a later payout of its chain has reached the bank. */
+    private static boolean isCancelledWithheldKey(StoredPayoutOrBuilder payout) {
+        return payout.getResolvedState() == PayoutState.CANCELLED
+                && findPayingConflict(payout)
+                        .filter(conflict -> conflict.getReceiptId().equals(UNIDENTIFIED_RECEIPT_ID))
+                        .isPresent();
     }
 
     private static boolean isDeclinedOrCancelled(StoredPayoutOrBuilder payout) {
@@ -71,6 +93,14 @@ public final class PayoutOutcomes {
             return Optional.of(
                     "The payout already has a replacement: replaced_by=%s.".formatted(original.getReplacedBy()));
         }
+        if (original.hasWrittenOffBy()) {
+            return Optional.of(describeWriteOff(original));
+        }
+        if (original.getReplacesDisputedPayout()) {
+            return Optional.of(
+                    "The bank may have paid a payout that this one replaces: see conflicting_receipts of %s and its predecessors. If the bank confirms that they moved no money, settle that conflict with receipts_reversed first."
+                            .formatted(original.getEvidence().getReplaces()));
+        }
         if (original.getReplacesPaidPayout()) {
             return Optional.of("The payout replaces one that the bank has paid, so it needs no replacement.");
         }
@@ -79,6 +109,14 @@ public final class PayoutOutcomes {
                     "The bank has no receipt of this decline. If it confirms that it will never pay the payout, resolve it as cancelled, and then replace it.");
         }
         return findPayingConflict(original).map(PayoutOutcomes::describePayingConflict);
+    }
+
+    public static String describeWriteOff(StoredPayoutOrBuilder payout) {
+        return "The payout %s was written off by %s: %s. If the wage is owed after all, pay it under a new key without replaces."
+                .formatted(
+                        payout.getEvidence().getIdempotencyKey(),
+                        payout.getWrittenOffBy().getActor(),
+                        payout.getWrittenOffBy().getReason());
     }
 
     public static String describePayingConflict(ConflictingReceipt conflict) {

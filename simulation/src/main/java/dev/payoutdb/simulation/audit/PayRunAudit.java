@@ -68,12 +68,16 @@ final class PayRunAudit {
         for (StoredPayout member = payout;
                 member != null;
                 member = payoutsByKey.get(member.getEvidence().getReplaces())) {
-            if (member.getState() == PayoutState.PAID
-                    || member.getConflictingReceiptsList().stream()
-                            .anyMatch(receipt -> !receipt.getDeclined() && !receipt.getReversed())) {
+            if (member.getState() == PayoutState.PAID) {
                 return false;
             }
         }
-        return payout.getReplacedBy().isEmpty() && !payout.hasCancelledBy() && !payout.hasWrittenOffBy();
+        boolean isCancelledWithheldKey = payout.getResolvedState() == PayoutState.CANCELLED
+                && payout.getConflictingReceiptsList().stream()
+                        .anyMatch(receipt -> receipt.getReceiptId().equals("unidentified") && !receipt.getReversed());
+        return !isCancelledWithheldKey
+                && payout.getReplacedBy().isEmpty()
+                && !payout.hasCancelledBy()
+                && !payout.hasWrittenOffBy();
     }
 }

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.workload;
 
+import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Attribution;
@@ -109,6 +110,18 @@ public final class Operator {
     }
 
     /** Hands the shard to {@code targetName}, or to the standby if that is empty. */
+    public void cancelPayout(int shard, String idempotencyKey) {
+        sendAction(shard, OperatorAction.newBuilder().setCancelIdempotencyKey(idempotencyKey));
+    }
+
+    public void listActions(int shard, Consumer<Result<AdminReply>> onResult) {
+        sendToPrimary(
+                shard,
+                AdminRequest.newBuilder()
+                        .setListActions(ActionListing.newBuilder().setLimit(100)),
+                onResult);
+    }
+
     public void switchOver(int shard, String targetName) {
         cluster.getWorld().trace().recordEvent("request.switchover", shard, targetName);
         sendToPrimary(

@@ -2,17 +2,21 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.Cancellations;
 import dev.payoutdb.simulation.workload.ChangeFeedReader;
@@ -129,6 +133,40 @@ class CancellationTest extends ForcedScenario {
         setBankConnected(true);
         confirmAndSignOff();
         assertThat(cancelPayout(line)).isEqualTo(Code.PRECONDITION_FAILED);
+    }
+
+    @SeededTest
+    void recordsTheCancellationOfASecondActorButNoRepetition(long seed) {
+        start(seed);
+        disconnectBank();
+        PayoutRequest request = submitPayout("");
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        operator.cancelPayout(0, request.getIdempotencyKey());
+        cluster.runFor(1_000);
+        Result<AdminReply> listing = awaitResult(onResult -> operator.listActions(0, onResult));
+        assertThat(Results.findValue(listing).orElseThrow().getActionsList())
+                .extracting(action -> action.getAction().getAttribution())
+                .hasSize(2)
+                .doesNotHaveDuplicates();
+        setBankConnected(true);
+    }
+
+    @SeededTest
+    void reissuesNothingOfACancelledRun(long seed) {
+        start(seed);
+        cluster.getBank().setFaults(BankFaults.createLostRequests());
+        String key = submitPayout(RUN).getIdempotencyKey();
+        StoredPayout uncertain = awaitState(key, PayoutState.UNCERTAIN);
+        cluster.getBank().clearFaults();
+        assertThat(cancelPayRun()).containsExactly(PayoutState.UNCERTAIN);
+        operator.resolve(uncertain, PayoutState.CANCELLED);
+        StoredPayout resolved = awaitState(key, PayoutState.CANCELLED);
+        assertThat(resolved).matches(PayoutOutcomes::isOwed);
+        assertThat(tryWrite(createSession(), Reissues.createRequest(resolved))).isInstanceOf(Result.Failure.class);
+
+        assertThat(cancelPayRun()).containsExactly(PayoutState.CANCELLED);
+        assertThat(readPayout(key)).matches(PayoutOutcomes::isWithdrawn);
     }
 
     @SeededTest

@@ -67,7 +67,7 @@ final class PayRunCanceller {
     }
 
     private void sweepPage(String payRunId, long afterPosition) {
-        List<IndexEntry> entries = hasPendingPayout(payRunId)
+        List<IndexEntry> entries = hasSweepablePayout(payRunId)
                 ? state.getPayRuns().scanPayouts(payRunId, afterPosition, KEYS_PER_RECORD)
                 : List.of();
         if (entries.isEmpty()) {
@@ -84,18 +84,20 @@ final class PayRunCanceller {
         }));
     }
 
-    private boolean hasPendingPayout(String payRunId) {
-        return requireNonNull(state.getPayRuns().findPayRun(payRunId)).getTotalsList().stream()
-                .anyMatch(total -> total.getState() == PayoutState.PENDING);
+    private boolean hasSweepablePayout(String payRunId) {
+        return requireNonNull(state.getPayRuns().findPayRun(payRunId)).getOwedTotalsList().stream()
+                .anyMatch(
+                        total -> total.getState() == PayoutState.PENDING || total.getState() == PayoutState.CANCELLED);
     }
 
     private void appendSweep(List<String> keys) {
-        List<String> unsentKeys = keys.stream()
-                .filter(key -> PayoutRules.isProvenUnsent(state.getPayoutView(key)))
+        List<String> sweptKeys = keys.stream()
+                .filter(key -> PayoutRules.isProvenUnsent(state.getPayoutView(key))
+                        || PayoutRules.isCancelledAndOwed(state.getPayoutView(key)))
                 .toList();
-        if (!unsentKeys.isEmpty()) {
+        if (!sweptKeys.isEmpty()) {
             recordPositions.add(commitLog.append(LogRecord.newBuilder()
-                    .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(unsentKeys))));
+                    .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(sweptKeys))));
         }
     }
 }

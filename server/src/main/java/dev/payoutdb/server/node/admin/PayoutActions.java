@@ -86,7 +86,21 @@ final class PayoutActions {
         if (refusal.isPresent()) {
             return refusal::get;
         }
-        return beginAction(action, action.getCancelIdempotencyKey(), state::isCancellable, this::describeCancellation);
+        // An action without effect is recorded too, unless the log has it with the same actor and reason.
+        Predicate<StoredPayout> isRepetition = payout -> action.getAttribution().equals(payout.getCancelledBy());
+        StoredPayout before = state.findPayout(action.getCancelIdempotencyKey());
+        boolean isRecorded = before != null
+                && (state.isCancellable(before)
+                        || (PayoutRules.isCancelledUnsent(before)
+                                && !PayoutOutcomes.mayBePaid(before)
+                                && !isRepetition.test(before)));
+        return beginAction(action, action.getCancelIdempotencyKey(), _ -> isRecorded, payout -> {
+            AdminResult.Builder result = describeCancellation(payout);
+            return result.getCode() != Code.OK || isRecorded || isRepetition.test(payout)
+                    ? result
+                    : AdminResults.create(
+                            Code.NOT_PRIMARY, "The payout was stopped during the request. Send it again.");
+        });
     }
 
     /** Returns the refusal of every cancellation while the log may lack a batch that was sent. */

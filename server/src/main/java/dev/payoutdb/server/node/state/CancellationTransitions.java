@@ -24,6 +24,9 @@ final class CancellationTransitions {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
         if (state.isCancellable(payout)) {
             updater.update(payout, stamp, row -> markCancelled(row, requester));
+        } else if (state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy()) {
+            // A replacement that was stopped automatically would be owed again after a return of its original.
+            updater.update(payout, stamp, row -> row.setCancelledBy(requester));
         }
     }
 
@@ -33,13 +36,17 @@ final class CancellationTransitions {
                     state.getPayoutView(key).getEvidence());
             if (requester != null) {
                 cancelPayout(key, requester, stamp);
+                if (state.usesRulesOfVersion4() && PayoutRules.isCancelledAndOwed(state.getPayoutView(key))) {
+                    writeOffPayout(key, requester, stamp);
+                }
             }
         }
     }
 
     void writeOffPayout(String idempotencyKey, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
-        if (PayoutOutcomes.needsReplacement(payout)) {
+        if (PayoutOutcomes.needsReplacement(payout)
+                && (state.usesRulesOfVersion4() || !PayoutOutcomes.isDisputed(payout))) {
             updater.update(payout, stamp, row -> row.setWrittenOffBy(operator));
         }
     }

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -37,6 +38,8 @@ final class OutboxTransitions {
                 withholdContradicted(key, stamp);
             } else if (runCancellation != null) {
                 updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, runCancellation));
+            } else if (isCountermanded(payout)) {
+                updater.update(payout, stamp, row -> row.setState(PayoutState.CANCELLED));
             } else {
                 updater.setBatchPosition(payout, stamp.position(), stamp);
                 admitted.addIdempotencyKeys(key);
@@ -47,6 +50,14 @@ final class OutboxTransitions {
             state.openBatches.put(stamp.position(), stored);
             state.tables.batches.insert(stamp.position(), stored);
         }
+    }
+
+    /** Release 0.4.0 accepted such replacements. They stay owed, so that an operator reviews them. */
+    private boolean isCountermanded(StoredPayoutOrBuilder payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        return state.usesRulesOfVersion4()
+                && ReplacementRules.findCountermand(state, evidence.getIdempotencyKey(), evidence.getReplaces())
+                        .isPresent();
     }
 
     void applyOutcome(BatchOutcome outcome, RecordStamp stamp) {

@@ -52,7 +52,7 @@ final class PayoutResultMigration {
     /** Copies the state that an operator recorded from the action log, because a late receipt may have overwritten it. */
     private List<Mutation> convertResolution(OperatorAction action) {
         Resolution resolution = action.getResolve();
-        StoredPayout payout = action.hasResolve() ? findPayout(resolution.getIdempotencyKey()) : null;
+        StoredPayout payout = action.hasResolve() ? findPayout(store, resolution.getIdempotencyKey()) : null;
         if (payout == null
                 || payout.getResolvedState() != PayoutState.PAYOUT_STATE_UNSPECIFIED
                 || !payout.hasResolvedBy()
@@ -113,7 +113,7 @@ final class PayoutResultMigration {
     private List<Mutation> indexPayout(StoredPayout stored) {
         List<Mutation> mutations = new ArrayList<>();
         StoredPayout payout = stored;
-        if (PayoutRules.replacesPaidPayout(stored.getEvidence(), this::findPayout)) {
+        if (PayoutRules.replacesPaidPayout(stored.getEvidence(), key -> findPayout(store, key))) {
             payout = stored.toBuilder().setReplacesPaidPayout(true).build();
             mutations.add(createMutation(payout));
         }
@@ -129,7 +129,7 @@ final class PayoutResultMigration {
         return mutations;
     }
 
-    private @Nullable StoredPayout findPayout(String idempotencyKey) {
+    static @Nullable StoredPayout findPayout(KeyValueStore store, String idempotencyKey) {
         byte[] stored = store.get(RowTable.encodeKey(StateTables.PAYOUT_PREFIX, idempotencyKey));
         return stored == null ? null : Protos.parse(StoredPayout.parser(), stored);
     }

@@ -9,11 +9,12 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a payout's row allows. */
 public final class PayoutRules {
-    static final String UNIDENTIFIED_RECEIPT_ID = "unidentified";
+    static final String UNIDENTIFIED_RECEIPT_ID = PayoutOutcomes.UNIDENTIFIED_RECEIPT_ID;
 
     private PayoutRules() {}
 
@@ -24,6 +25,18 @@ public final class PayoutRules {
 
     public static boolean isProvenUnsent(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.PENDING && payout.getBatchPosition() == 0;
+    }
+
+    /** Returns whether the payout was stopped before it was sent, on request or as an unneeded replacement. */
+    public static boolean isCancelledUnsent(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.CANCELLED && !payout.hasResolvedBy();
+    }
+
+    /** Returns whether the payout is owed, although a cancellation of its pay run would count it as cancelled. */
+    public static boolean isCancelledAndOwed(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.CANCELLED
+                && PayoutOutcomes.needsReplacement(payout)
+                && !PayoutOutcomes.isDisputed(payout);
     }
 
     /** Returns whether an operator may close the payout. */
@@ -82,10 +95,24 @@ public final class PayoutRules {
     /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, may be paid. */
     static boolean replacesPaidPayout(
             PayoutEvidence replacement, Function<String, @Nullable StoredPayoutOrBuilder> payoutFinder) {
+        return hasPredecessor(replacement, payoutFinder, PayoutOutcomes::mayBePaid);
+    }
+
+    /** Returns whether {@link #replacesPaidPayout} holds only because of conflicting receipts. */
+    static boolean replacesDisputedPayout(
+            PayoutEvidence replacement, Function<String, @Nullable StoredPayoutOrBuilder> payoutFinder) {
+        return replacesPaidPayout(replacement, payoutFinder)
+                && !hasPredecessor(replacement, payoutFinder, original -> original.getState() == PayoutState.PAID);
+    }
+
+    private static boolean hasPredecessor(
+            PayoutEvidence replacement,
+            Function<String, @Nullable StoredPayoutOrBuilder> payoutFinder,
+            Predicate<StoredPayoutOrBuilder> condition) {
         String key = replacement.getReplaces();
         while (!key.isEmpty()) {
             StoredPayoutOrBuilder original = payoutFinder.apply(key);
-            if (original == null || PayoutOutcomes.mayBePaid(original)) {
+            if (original == null || condition.test(original)) {
                 return original != null;
             }
             key = original.getEvidence().getReplaces();

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
@@ -52,6 +53,7 @@ final class PayoutUpdater {
     void update(StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         StoredPayout.Builder payout = openForUpdate(current);
         PayoutSummary before = PayoutSummary.create(payout);
+        boolean wasOwed = before.isOwed() && (state.usesRulesOfVersion4() || !PayoutOutcomes.isDisputed(payout));
         change.accept(payout);
         setVersion(payout, stamp);
         // A failover changes no payout's result, and must not pay for an entry for each payout of its gap.
@@ -59,7 +61,7 @@ final class PayoutUpdater {
             // If a forced failover loses this change, readers return only to the payouts that are owed. And nodes
             // migrated
             // from format version 1 at different positions, so they have different entries for its payouts.
-            boolean supersedesEntries = before.isOwed() && !state.ledgers.isOfFormatVersion1(payout);
+            boolean supersedesEntries = wasOwed && !state.ledgers.isOfFormatVersion1(payout);
             state.tables.changes.recordUpdate(payout, stamp.position(), supersedesEntries);
         }
 
@@ -95,16 +97,12 @@ final class PayoutUpdater {
         openForUpdate(current).setResentAfterBound(true);
     }
 
-    /** Records whether an earlier payout in the chain of replacements may be paid. */
-    void setReplacesPaidPayout(StoredPayoutOrBuilder current, boolean replacesPaid, RecordStamp stamp) {
-        if (!state.ledgers.isOfFormatVersion1(current)) {
-            update(current, stamp, row -> row.setReplacesPaidPayout(replacesPaid));
-            return;
-        }
-        // The migration sets this field without a new version, and all nodes must agree on the version.
+    /** Applies {@code change} to fields that a migration sets without a new version, on which all nodes must agree. */
+    void updateWithoutVersion(StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         StoredPayout.Builder payout = openForUpdate(current);
         PayoutSummary before = PayoutSummary.create(payout);
-        updateAggregates(before, payout.setReplacesPaidPayout(replacesPaid), stamp);
+        change.accept(payout);
+        updateAggregates(before, payout, stamp);
     }
 
     /** Returns the mutable row of {@code current}, which must be the payout's present row. */

@@ -17,7 +17,6 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
-import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.StoredQuarantine;
 import java.util.Iterator;
 import java.util.function.Supplier;
@@ -31,6 +30,7 @@ final class RecordApplier {
     private final PayoutUpdater updater;
     private final ResultTransitions results;
     private final CancellationTransitions cancellations;
+    private final ReplacementTransitions replacements;
     private final OutboxTransitions outbox;
     private final LedgerTransitions ledgers;
     private final UnexplainedReceiptTransitions unexplained;
@@ -40,6 +40,7 @@ final class RecordApplier {
         updater = new PayoutUpdater(state);
         results = new ResultTransitions(state, updater);
         cancellations = new CancellationTransitions(state, updater);
+        replacements = new ReplacementTransitions(state, updater);
         outbox = new OutboxTransitions(state, updater, results);
         unexplained = new UnexplainedReceiptTransitions(state, results);
         ledgers = new LedgerTransitions(state, updater, outbox);
@@ -129,14 +130,7 @@ final class RecordApplier {
         if (state.ledgers.isWithheld(evidence.getIdempotencyKey())) {
             payout.setState(PayoutState.UNCERTAIN);
         }
-        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
-        if (original != null) {
-            updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
-            if (state.replacesPaidPayout(evidence)) {
-                // A late receipt overtook the replacement.
-                payout.setState(PayoutState.CANCELLED).setReplacesPaidPayout(true);
-            }
-        }
+        replacements.linkToOriginal(payout, stamp);
         if (evidence.getForcedLedgerEpoch() != 0) {
             // Its receipt follows in the next record. Until then it must not look unsent.
             ledgers.addForcedEntry(payout.setState(PayoutState.UNCERTAIN), stamp);

@@ -23,10 +23,12 @@ final class ResultTransitions {
 
     private final ShardState state;
     private final PayoutUpdater updater;
+    private final ReplacementTransitions replacements;
 
     ResultTransitions(ShardState state, PayoutUpdater updater) {
         this.state = state;
         this.updater = updater;
+        replacements = new ReplacementTransitions(state, updater);
     }
 
     void applyReceipt(Receipt receipt, RecordStamp stamp) {
@@ -162,19 +164,6 @@ final class ResultTransitions {
     /** Applies {@code change}, and then stops the payout's unsent replacement if it may now be paid. */
     private void updateResult(StoredPayoutOrBuilder payout, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         updater.update(payout, stamp, change);
-        String key = payout.getReplacedBy();
-        while (!key.isEmpty()) {
-            StoredPayoutOrBuilder replacement = state.getPayoutView(key);
-            boolean replacesPaid = state.replacesPaidPayout(replacement.getEvidence());
-            if (replacesPaid && PayoutRules.isProvenUnsent(replacement)) {
-                updater.update(
-                        replacement,
-                        stamp,
-                        row -> row.setState(PayoutState.CANCELLED).setReplacesPaidPayout(true));
-            } else if (replacesPaid != replacement.getReplacesPaidPayout()) {
-                updater.setReplacesPaidPayout(replacement, replacesPaid, stamp);
-            }
-            key = replacement.getReplacedBy();
-        }
+        replacements.updateSuccessors(payout, stamp);
     }
 }

@@ -25,7 +25,9 @@ final class StateMigration {
     private static final List<List<Step>> STEPS_BY_VERSION = List.of(
             List.of(PayoutResultMigration::migrateResults, (_, header) -> header.setHistory(Histories.UNIDENTIFIED)),
             List.of((store, _) -> HistoryIndexes.indexStoredPayouts(store)),
-            List.of(AggregateMigration::recomputeAggregates));
+            List.of(
+                    (store, _) -> ReplacementTransitions.markDisputedChains(store),
+                    AggregateMigration::recomputeAggregates));
 
     /**
      * One conversion. It must accept rows that it has already converted. Nodes migrate at different log positions, so its

@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.writes;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PaymentHash;
-import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.GapStatus;
@@ -17,7 +16,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
-import dev.payoutdb.server.node.state.DetachedReplacements;
+import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import java.util.Comparator;
@@ -85,8 +84,7 @@ public final class PayoutAppender implements StateListener {
         }
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
-                : PayoutOutcomes.findReplacementRefusal(original)
-                        .or(() -> DetachedReplacements.findRefusal(state, original, request.getIdempotencyKey()));
+                : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey());
     }
 
     /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */

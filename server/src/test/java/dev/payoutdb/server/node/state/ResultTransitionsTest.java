@@ -102,7 +102,7 @@ class ResultTransitionsTest {
         applyReturn("receipt");
         assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")).orElseThrow())
                 .contains("receipt_id=second");
-        assertThat(state.getOwedTotals()).isEmpty();
+        assertThat(state.getOwedTotals()).extracting(Total::getState).containsExactly(PayoutState.DECLINED);
     }
 
     @Test

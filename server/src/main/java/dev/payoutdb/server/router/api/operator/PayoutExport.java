@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -36,7 +37,7 @@ final class PayoutExport {
     private static final String[] COLUMNS = {
         "idempotency_key", "account_id", "amount", "currency", "status", "state", "receipt_id", "holder_name",
         "account_number", "reference", "ledger_ids", "sources", "shard", "version", "created_at", "resolve_as",
-        "bank_confirmation", "pay_run_id", "replaces", "replaced_by", "bank_code", "conflict"
+        "bank_confirmation", "pay_run_id", "replaces", "replaced_by", "bank_code", "conflict", "owed", "write_off"
     };
 
     enum Format {
@@ -199,7 +200,9 @@ final class PayoutExport {
                 CsvCells.quoteText(payout.getReplacedBy()),
                 CsvCells.quoteText(
                         payout.hasBankReturn() ? payout.getBankReturn().getCode() : payout.getDeclineCode()),
-                CsvCells.quoteText(describeConflicts(payout))));
+                CsvCells.quoteText(describeConflicts(payout)),
+                Boolean.toString(PayoutOutcomes.isOwed(payout)),
+                CsvCells.quoteText(payout.getWrittenOffBy().getReason())));
     }
 
     private static String describeConflicts(StoredPayout payout) {

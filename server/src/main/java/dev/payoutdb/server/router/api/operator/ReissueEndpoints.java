@@ -141,7 +141,13 @@ public final class ReissueEndpoints {
             Exchange.Continuation<List<Item<WrittenPayout>>> continuation) {
         Consumer<BatchResponse<WrittenPayout>> callback = exchange.createCallback(response -> {
             exchange.setToken(response.token());
-            continuation.accept(Item.mergeResults(items, response.results()));
+            Iterator<Result<WrittenPayout>> results = response.results().iterator();
+            List<Item<WrittenPayout>> merged = new ArrayList<>();
+            for (Item<PayoutSubmission> item : items) {
+                Problem problem = item.problem();
+                merged.add(problem == null ? convertResult(results.next()) : Item.fail(problem));
+            }
+            continuation.accept(merged);
         });
         List<PayoutSubmission> submissions = Item.getValues(items);
         if (submissions.isEmpty()) {
@@ -149,5 +155,14 @@ public final class ReissueEndpoints {
         } else {
             router.submitPayouts(submissions, exchange.getToken(), callback);
         }
+    }
+
+    /** The primary refuses the field {@code replaces}, which the caller of a reissue has not sent. */
+    private static Item<WrittenPayout> convertResult(Result<WrittenPayout> result) {
+        return result instanceof Result.Failure<WrittenPayout> failure
+                        && failure.error().field().equals("replaces")
+                ? Item.fail(new Problem(
+                        ProblemCode.PRECONDITION_FAILED, failure.error().message()))
+                : Item.from(result);
     }
 }

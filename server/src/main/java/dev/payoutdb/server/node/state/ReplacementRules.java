@@ -1,0 +1,48 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Optional;
+
+/** Decides whether a failed payout may be paid again. */
+public final class ReplacementRules {
+    private ReplacementRules() {}
+
+    /** Returns why the new payout {@code replacementKey} may not replace {@code original}. */
+    public static Optional<String> findRefusal(ShardState state, StoredPayout original, String replacementKey) {
+        return PayoutOutcomes.findReplacementRefusal(original)
+                .or(() -> findCountermand(
+                        state, replacementKey, original.getEvidence().getIdempotencyKey()))
+                .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey));
+    }
+
+    /**
+     * Returns why the payout {@code replacementKey} must not pay for {@code originalKey}: a payout of the chain is written
+     * off, or it repeats a request of a cancelled pay run. In both cases the worker may have been paid in another way.
+     */
+    static Optional<String> findCountermand(ShardState state, String replacementKey, String originalKey) {
+        boolean repeatsRequest = true;
+        String successorKey = replacementKey;
+        StoredPayoutOrBuilder member = originalKey.isEmpty() ? null : state.findPayoutView(originalKey);
+        while (member != null) {
+            PayoutEvidence evidence = member.getEvidence();
+            if (member.hasWrittenOffBy()) {
+                return Optional.of(PayoutOutcomes.describeWriteOff(member));
+            }
+            repeatsRequest &= successorKey.equals(Reissues.deriveKey(evidence.getIdempotencyKey()));
+            StoredPayRun run = repeatsRequest ? state.getPayRuns().findPayRun(evidence.getPayRunId()) : null;
+            if (run != null && run.hasCancelledBy()) {
+                return Optional.of(
+                        "The pay run %s is cancelled, so its requests are not reissued. If another run has paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
+                                .formatted(evidence.getPayRunId()));
+            }
+            successorKey = evidence.getIdempotencyKey();
+            member = state.findReplacedPayout(evidence);
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,154 @@
+package dev.payoutdb.server.node.state;
+
+import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
+import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
+import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
+import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
+import static dev.payoutdb.server.node.state.TestRecords.loseAndResolve;
+import static dev.payoutdb.server.node.state.TestRecords.setRulesVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** "original" is in the pay run "run", and an operator has resolved it as cancelled. */
+class ReplacementRulesTest {
+    private static final String REISSUE_KEY = Reissues.deriveKey("original");
+
+    private KeyValueStore store;
+    private ShardState state;
+
+    @BeforeEach
+    void failOriginal(@TempDir Path directory) {
+        store = RocksKeyValueStore.open(directory);
+        state = new ShardState(store, "cluster", 0);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(PayoutEvidence.newBuilder()
+                                .setIdempotencyKey("original")
+                                .setAccountId("account")
+                                .setAmountMinor(100)
+                                .setCurrency("USD")
+                                .setPayRunId("run")));
+        loseAndResolve(state, "original", PayoutState.CANCELLED);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void refusesAReissueOfACancelledRunButNotACorrectedPayout() {
+        applyAction(OperatorAction.newBuilder().setCancelPayRunId("run"));
+        assertThat(findRefusal("original", REISSUE_KEY).orElseThrow()).contains("The pay run run is cancelled");
+        assertThat(findRefusal("original", "corrected")).isEmpty();
+        applyPayout(state, "corrected", "original");
+        loseAndResolve(state, "corrected", PayoutState.CANCELLED);
+        assertThat(findRefusal("corrected", Reissues.deriveKey("corrected"))).isEmpty();
+    }
+
+    @Test
+    void refusesEveryReplacementOfAWrittenOffPayout() {
+        applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey("original"));
+        assertThat(findRefusal("original", "corrected").orElseThrow()).contains("written off by operator: cheque");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsNoReissueThatTheEarlierReleaseAcceptedAgainstAnOrder(boolean isWrittenOff) {
+        setRulesVersion(state, 3);
+        applyAction(
+                isWrittenOff
+                        ? OperatorAction.newBuilder().setWriteOffIdempotencyKey("original")
+                        : OperatorAction.newBuilder().setCancelPayRunId("run"));
+        applyPayout(state, REISSUE_KEY, "original");
+        long batchPosition = applyBatch(state, REISSUE_KEY);
+        assertThat(state.getPayout(REISSUE_KEY).getBatchPosition()).isEqualTo(batchPosition);
+        TestRecords.applyOutcome(state, batchPosition, BatchOutcome.Disposition.ABANDONED);
+
+        setRulesVersion(state, 4);
+        applyBatch(state, REISSUE_KEY);
+        assertThat(state.getPayout(REISSUE_KEY))
+                .matches(payout -> payout.getState() == PayoutState.CANCELLED && PayoutOutcomes.isOwed(payout));
+        assertThat(findRefusal(REISSUE_KEY, Reissues.deriveKey(REISSUE_KEY))).isPresent();
+    }
+
+    @Test
+    void owesAStoppedReplacementWhileOnlyAConflictSaysThatItsOriginalIsPaid() {
+        setRulesVersion(state, 3);
+        applyPayout(state, REISSUE_KEY, "original");
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOutcome(BatchOutcome.newBuilder()
+                                .addConflicts(ConflictingReceipt.newBuilder()
+                                        .setIdempotencyKey("original")
+                                        .setReceiptId("other"))));
+        StoredPayout replayed = state.getPayout(REISSUE_KEY);
+        convertFromVersion3();
+        assertThat(state.getPayout(REISSUE_KEY)).isEqualTo(replayed).matches(PayoutOutcomes::isOwed);
+        assertThat(state.scanFailed(0, 10))
+                .extracting(IndexEntry::idempotencyKey)
+                .containsExactly(REISSUE_KEY);
+        assertThat(findRefusal(REISSUE_KEY, "corrected")).isPresent();
+
+        applyReceipt(state, "original", false);
+        assertThat(state.getOwedTotals()).isEmpty();
+        assertThat(state.getPayout(REISSUE_KEY).getVersion()).isEqualTo(replayed.getVersion());
+    }
+
+    @Test
+    void keepsTheCancellationOfAReplacementThatWasAlreadyStopped() {
+        applyPayout(state, REISSUE_KEY, "original");
+        applyReceipt(state, "original", false);
+        applyAction(OperatorAction.newBuilder().setCancelIdempotencyKey(REISSUE_KEY));
+        assertThat(state.getPayout(REISSUE_KEY).hasCancelledBy()).isTrue();
+    }
+
+    private void convertFromVersion3() {
+        store.write(state.freezeGeneration());
+        StateMigration.convertRows(store, StateTables.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
+        StateMigration.convertRows(
+                store,
+                StateTables.PAYOUT_PREFIX,
+                row -> List.of(PayoutResultMigration.createMutation(
+                        Protos.parse(StoredPayout.parser(), row.value()).toBuilder()
+                                .clearReplacesDisputedPayout()
+                                .build())));
+        byte[] header = state.tables.header.clone().setFormatVersion(3).build().toByteArray();
+        store.write(List.of(new Mutation(StateTables.HEADER_KEY, header)));
+        state = new ShardState(store, "cluster", 0);
+    }
+
+    private Optional<String> findRefusal(String originalKey, String replacementKey) {
+        return ReplacementRules.findRefusal(state, state.getPayout(originalKey), replacementKey);
+    }
+
+    private void applyAction(OperatorAction.Builder action) {
+        action.setAttribution(Attribution.newBuilder().setActor("operator").setReason("cheque"));
+        applyRecord(state, LogRecord.newBuilder().setOperatorAction(action));
+    }
+}

@@ -1,0 +1,311 @@
+package dev.payoutdb.server.node.state;
+
+import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
+import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
+import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayRunSweep;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Applies random orders of receipts, returns, resolutions, cancellations, write-offs and reissues to one wage for each seed, and
+ * counts what the worker nets. The bank and the operator make only true statements, and each of their records may be delayed.
+ */
+class WagePropertyTest {
+    private static final int SEED_COUNT = 4_000;
+    private static final int STEP_COUNT = 60;
+    private static final int SEEDS_PER_CONVERSION = 500;
+    private static final Attribution OPERATOR =
+            Attribution.newBuilder().setActor("operator").setReason("test").build();
+
+    private enum BankResult {
+        LOST,
+        DECLINED,
+        PAID,
+        PAID_TO_OTHER_ACCOUNT,
+        RETURNED
+    }
+
+    private final Set<String> coveredCases = new TreeSet<>();
+    private KeyValueStore store;
+    private ShardState state;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) {
+        store = RocksKeyValueStore.open(directory);
+        state = new ShardState(store, "cluster", 0);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void paysEachWageOnceOrReportsItAsOwed() {
+        long owedCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Wage wage = new Wage(seed);
+            for (int step = 0; step < STEP_COUNT; step++) {
+                wage.runStep();
+                assertThat(wage.countPayments()).as("seed=%d", seed).isLessThanOrEqualTo(1);
+            }
+            wage.verifyFinalState();
+            owedCount += wage.countOwed();
+            if (seed % SEEDS_PER_CONVERSION == 0) {
+                restoreFromVersion3();
+            }
+            assertThat(sumCounts(state.getOwedTotals())).as("seed=%d", seed).isEqualTo(owedCount);
+        }
+        assertThat(coveredCases)
+                .containsExactly("corrected run", "owed", "owed with conflict", "paid", "paid by reissue", "write-off");
+    }
+
+    /** Reopens the state as that of an earlier release's backup, which lacks the derived values. */
+    private void restoreFromVersion3() {
+        store.write(state.freezeGeneration());
+        StateMigration.convertRows(store, StateTables.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
+        byte[] header = state.tables.header.clone().setFormatVersion(3).build().toByteArray();
+        store.write(List.of(new Mutation(StateTables.HEADER_KEY, header)));
+        state = new ShardState(store, "cluster", 0);
+    }
+
+    private static long sumCounts(List<Total> totals) {
+        return totals.stream().mapToLong(Total::getCount).sum();
+    }
+
+    private final class Wage {
+        private final int seed;
+        private final Random random;
+        private final String payRunId;
+        private final List<String> keys = new ArrayList<>();
+        private final Map<String, BankResult> bankResults = new HashMap<>();
+        private final List<Runnable> delayedSteps = new ArrayList<>();
+        private boolean isReissueInFlight;
+        private boolean isPaidOtherwise;
+        private boolean isCancelledOnRequest;
+
+        Wage(int seed) {
+            this.seed = seed;
+            random = new Random(seed);
+            payRunId = "run" + seed;
+            submitPayout("wage" + seed, "", payRunId);
+        }
+
+        void runStep() {
+            String key = random.nextInt(4) == 0 ? keys.get(random.nextInt(keys.size())) : keys.getLast();
+            int choice = random.nextInt(100);
+            if (choice < 30) {
+                runDelayedStep();
+            } else if (choice < 50) {
+                sendPayout(key);
+            } else if (choice < 68) {
+                reissuePayout(key);
+            } else if (choice < 80) {
+                resolvePayout(key);
+            } else if (choice < 87) {
+                returnPayout(key);
+            } else if (choice < 92) {
+                writeOffPayout(key);
+            } else if (choice < 96) {
+                settleConflict(key);
+            } else if (choice < 99) {
+                cancelPayRun();
+            } else {
+                applyAction(OperatorAction.newBuilder().setCancelIdempotencyKey(key));
+                isCancelledOnRequest |= state.getPayout(key).hasCancelledBy();
+            }
+        }
+
+        private void runDelayedStep() {
+            if (!delayedSteps.isEmpty()) {
+                delayedSteps.remove(random.nextInt(delayedSteps.size())).run();
+            }
+        }
+
+        private void submitPayout(String key, String replaces, String joinedPayRunId) {
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setPayout(PayoutEvidence.newBuilder()
+                                    .setIdempotencyKey(key)
+                                    .setAccountId("worker" + seed)
+                                    .setAmountMinor(100)
+                                    .setCurrency("USD")
+                                    .setReplaces(replaces)
+                                    .setPayRunId(joinedPayRunId)));
+            keys.add(key);
+        }
+
+        private void sendPayout(String key) {
+            long batchPosition = applyBatch(state, key);
+            if (state.getPayout(key).getBatchPosition() != batchPosition) {
+                return;
+            }
+            if (random.nextInt(5) == 0) {
+                delayedSteps.add(() -> applyOutcome(state, batchPosition, Disposition.ABANDONED));
+                return;
+            }
+            BankResult result = BankResult.values()[random.nextInt(BankResult.RETURNED.ordinal())];
+            assertThat(bankResults.put(key, result)).as("seed=%d", seed).isNull();
+            delayedSteps.add(() -> applyOutcome(state, batchPosition, Disposition.CLOSED));
+            BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
+            if (result == BankResult.PAID_TO_OTHER_ACCOUNT) {
+                outcome.addConflicts(
+                        ConflictingReceipt.newBuilder().setIdempotencyKey(key).setReceiptId("receipt"));
+            } else if (result != BankResult.LOST) {
+                outcome.addReceipts(Receipt.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setReceiptId("receipt")
+                        .setDeclined(result == BankResult.DECLINED));
+            }
+            delayedSteps.add(() -> applyRecord(state, LogRecord.newBuilder().setOutcome(outcome)));
+        }
+
+        private void returnPayout(String key) {
+            if (bankResults.replace(key, BankResult.PAID, BankResult.RETURNED)) {
+                delayedSteps.add(() -> applyRecord(
+                        state,
+                        LogRecord.newBuilder()
+                                .setPayoutReturn(PayoutReturn.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setReceiptId("return")
+                                        .setReturnedReceiptId("receipt"))));
+            }
+        }
+
+        /** As on a primary, other records may be applied between the check and the new payout. */
+        private void reissuePayout(String key) {
+            String reissueKey = Reissues.deriveKey(key);
+            if (isReissueInFlight
+                    || ReplacementRules.findRefusal(state, state.getPayout(key), reissueKey)
+                            .isPresent()) {
+                return;
+            }
+            String joinedPayRunId = getPayRun().hasCancelledBy() ? "" : payRunId;
+            isReissueInFlight = true;
+            delayedSteps.add(() -> {
+                submitPayout(reissueKey, key, joinedPayRunId);
+                isReissueInFlight = false;
+            });
+        }
+
+        private void resolvePayout(String key) {
+            PayoutState answer = switch (bankResults.getOrDefault(key, BankResult.LOST)) {
+                case PAID, RETURNED -> PayoutState.PAID;
+                case DECLINED -> random.nextBoolean() ? PayoutState.DECLINED : PayoutState.CANCELLED;
+                case LOST, PAID_TO_OTHER_ACCOUNT -> PayoutState.CANCELLED;
+            };
+            applyAction(OperatorAction.newBuilder()
+                    .setResolve(Resolution.newBuilder()
+                            .setIdempotencyKey(key)
+                            .setExpectedVersion(state.getPayout(key).getVersion())
+                            .setState(answer)));
+        }
+
+        private void settleConflict(String key) {
+            applyAction(OperatorAction.newBuilder()
+                    .setSettleConflict(ConflictSettlement.newBuilder()
+                            .setIdempotencyKey(key)
+                            .setExpectedVersion(state.getPayout(key).getVersion())
+                            .setReceiptsReversed(random.nextBoolean())));
+        }
+
+        /** The worker gets a cheque if the write-off succeeds. */
+        private void writeOffPayout(String key) {
+            if (!isPaidOtherwise && PayoutOutcomes.needsReplacement(state.getPayout(key))) {
+                applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(key));
+                assertThat(state.getPayout(key).hasWrittenOffBy()).isTrue();
+                isPaidOtherwise = true;
+                coveredCases.add("write-off");
+            }
+        }
+
+        /** A corrected run pays the worker if the reply counts the wage's last payout as cancelled. */
+        private void cancelPayRun() {
+            applyAction(OperatorAction.newBuilder().setCancelPayRunId(payRunId));
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(keys)));
+            StoredPayout last = state.getPayout(keys.getLast());
+            if (last.getState() == PayoutState.CANCELLED && !PayoutOutcomes.isDisputed(last)) {
+                assertThat(PayoutOutcomes.isOwed(last)).as("seed=%d", seed).isFalse();
+                isPaidOtherwise = true;
+                coveredCases.add("corrected run");
+            }
+        }
+
+        private void applyAction(OperatorAction.Builder action) {
+            applyRecord(state, LogRecord.newBuilder().setOperatorAction(action.setAttribution(OPERATOR)));
+        }
+
+        private StoredPayRun getPayRun() {
+            return Objects.requireNonNull(state.getPayRuns().findPayRun(payRunId));
+        }
+
+        long countPayments() {
+            return bankResults.values().stream().filter(BankResult.PAID::equals).count() + (isPaidOtherwise ? 1 : 0);
+        }
+
+        long countOwed() {
+            return keys.stream()
+                    .map(state::getPayout)
+                    .filter(PayoutOutcomes::isOwed)
+                    .count();
+        }
+
+        void verifyFinalState() {
+            while (!delayedSteps.isEmpty()) {
+                runDelayedStep();
+            }
+            StoredPayout last = state.getPayout(keys.getLast());
+            boolean isStoppedWithPayRun = last.hasCancelledBy() && getPayRun().hasCancelledBy();
+            long expectedOwedCount = countPayments() == 1 || isCancelledOnRequest || isStoppedWithPayRun ? 0 : 1;
+            if (!isCancelledOnRequest || keys.size() == 1) {
+                assertThat(countOwed()).as("seed=%d %s", seed, last).isEqualTo(expectedOwedCount);
+            }
+            assertThat(sumCounts(getPayRun().getOwedTotalsList()))
+                    .as("seed=%d", seed)
+                    .isEqualTo(countOwed());
+            if (countOwed() > 0) {
+                coveredCases.add(PayoutOutcomes.isDisputed(last) ? "owed with conflict" : "owed");
+            } else if (last.getState() == PayoutState.PAID) {
+                coveredCases.add(keys.size() > 1 ? "paid by reissue" : "paid");
+            }
+        }
+    }
+}
