@@ -1039,6 +1039,24 @@ paths:
           content: {application/octet-stream: {schema: {type: string}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/revoked-tokens:
+    get:
+      operationId: listRevokedTokens
+      tags: [operations]
+      summary: List the hashes of the revoked API tokens
+      description: It needs the `backup` role. `payoutdb backup create` stores them, so that they stay revoked after a restore.
+      responses:
+        '200':
+          description: The SHA-256 hashes, in hexadecimal.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token_sha256]
+                properties:
+                  token_sha256: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/operator-actions:
     get:
       operationId: listOperatorActions

@@ -342,6 +342,15 @@ public final class OperatorClient {
         return executor.openStream("/v1/shards/" + shard + "/backup?max_staleness_ms=" + maxStaleness.toMillis());
     }
 
+    /** Returns the SHA-256 hashes of the revoked API tokens, which a backup stores. It needs the {@code backup} role. */
+    public List<String> listRevokedTokenHashes() {
+        return executor.execute(
+                        new ApiRequest(ApiRequest.Kind.READ, "/v1/revoked-tokens", null),
+                        new SessionTokens(),
+                        RevokedTokens.class)
+                .tokenSha256();
+    }
+
     public List<Site> listSites() {
         return executor.execute(
                         new ApiRequest(ApiRequest.Kind.READ, "/v1/sites", null), new SessionTokens(), Sites.class)
@@ -431,6 +440,8 @@ public final class OperatorClient {
     }
 
     record PauseState(@Nullable Long pauseVersion) {}
+
+    record RevokedTokens(List<String> tokenSha256) {}
 
     record Sites(List<Site> data) {}
 }

@@ -105,6 +105,7 @@ public final class BackupCommand {
             RateLimiter limiter = RateLimiter.create(Math.scalb((double) maxMebibytesPerSecond, 20));
             long createdAtMs = System.currentTimeMillis();
             List<CopiedShard> shards;
+            List<String> revokedTokenHashes;
             try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::backupToken))) {
                 OperatorClient operator = client.createOperatorClient();
                 backup.prepareForWriting();
@@ -112,6 +113,7 @@ public final class BackupCommand {
                         operator.listShards(),
                         THREAD_COUNT,
                         shard -> copyShard(operator, shard.shard(), backup, limiter));
+                revokedTokenHashes = operator.listRevokedTokenHashes();
             }
             BackupManifest manifest = new BackupManifest(
                     BackupManifest.FORMAT_VERSION,
@@ -119,7 +121,8 @@ public final class BackupCommand {
                     shards.getFirst().clusterId(),
                     Release.VERSION,
                     createdAtMs,
-                    shards.stream().map(CopiedShard::file).toList());
+                    shards.stream().map(CopiedShard::file).toList(),
+                    revokedTokenHashes);
             backup.writeManifest(manifest);
             printManifest(manifest, getTerminal(), json);
             return ExitCodes.OK;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.hash.Hashing;
@@ -126,13 +127,21 @@ record BackupDirectory(Path path) {
         }
         try {
             JsonNode tree = JSON.readTree(file.toFile());
-            if (tree.path("format_version").asInt() != BackupManifest.FORMAT_VERSION) {
+            int formatVersion = tree.path("format_version").asInt();
+            if (formatVersion == BackupManifest.FIRST_FORMAT_VERSION) {
+                ((ObjectNode) tree).putArray("revoked_token_sha256");
+            } else if (formatVersion != BackupManifest.FORMAT_VERSION) {
                 throw createInvalid(
                         file,
-                        "it has format_version=%s, and this release reads %d"
+                        "it has format_version=%s, and this release reads up to %d"
                                 .formatted(tree.get("format_version"), BackupManifest.FORMAT_VERSION));
             }
-            return JSON.treeToValue(tree, BackupManifest.class);
+            BackupManifest manifest = JSON.treeToValue(tree, BackupManifest.class);
+            if (!manifest.revokedTokenSha256().stream()
+                    .allMatch(hash -> hash != null && hash.matches("([0-9a-f]{2})+"))) {
+                throw createInvalid(file, "revoked_token_sha256 has an entry that is not hexadecimal");
+            }
+            return manifest;
         } catch (JsonProcessingException e) {
             throw createInvalid(file, e.getOriginalMessage());
         }

@@ -6,6 +6,7 @@ import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.core.proto.BackupId;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.process.Formatter;
 import dev.payoutdb.server.process.Restorer;
@@ -97,6 +98,10 @@ public final class RestoreCommand implements Callable<Integer> {
                     Integer shard = topology.getProcess(target.name()).shard();
                     if (shard == null) {
                         Formatter.format(topologyPath, target.name(), target.dataDirectory());
+                        if (topology.getProcess(target.name()).kind() == ProcessKind.COORDINATOR) {
+                            Restorer.restoreRevocations(
+                                    topology, target.name(), target.dataDirectory(), manifest.revokedTokenSha256());
+                        }
                         return target.name() + ": formatted";
                     }
                     try (InputStream rows = backup.openShard(shard)) {
@@ -106,7 +111,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 })
                 .forEach(terminal::printLine);
         terminal.printLine(
-                "The backup began at %s. Next: start the cluster, confirm the fence, sign off, and run the later payrolls again."
+                manifest.formatVersion() == BackupManifest.FIRST_FORMAT_VERSION
+                        ? "This backup holds no token revocations. Before the start, revoke every revoked credential in each router's file."
+                        : "Before the start, revoke again the credentials that were revoked after the backup.");
+        terminal.printLine(
+                "The backup began at %s. Next: start the cluster, confirm the fence, sign off, and repeat the later payrolls and orders."
                         .formatted(Text.formatTime(Instant.ofEpochMilli(manifest.createdAtMs()))));
     }
 

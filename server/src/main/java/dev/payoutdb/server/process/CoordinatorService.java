@@ -46,7 +46,7 @@ final class CoordinatorService implements Service {
                         "Check its log, and its links to the other coordinators.");
             }
         });
-        records = new RecordFile(directory.getZooKeeperPath().resolve("cluster-records"));
+        records = new RecordFile(directory);
         runtime.run(() -> new Coordinator(
                         runtime.getEnvironment().withNetwork(network),
                         store,

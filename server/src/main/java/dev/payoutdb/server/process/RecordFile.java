@@ -21,8 +21,8 @@ final class RecordFile {
 
     private final Path path;
 
-    RecordFile(Path path) {
-        this.path = path;
+    RecordFile(DataDirectory directory) {
+        path = directory.getZooKeeperPath().resolve("cluster-records");
     }
 
     /** Returns no records if the file is missing or damaged. The other coordinators then supply them. */

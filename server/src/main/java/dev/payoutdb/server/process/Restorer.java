@@ -1,6 +1,7 @@
 package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.proto.BackupId;
+import dev.payoutdb.core.proto.ClusterRecords;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.node.state.StateBackup;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -8,8 +9,10 @@ import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
 
-/** Fills a node's data directory from a backup. */
+/** Fills the data directory of a node or a coordinator from a backup. */
 public final class Restorer {
     private Restorer() {}
 
@@ -25,6 +28,17 @@ public final class Restorer {
         try (DataDirectory directory = DataDirectory.create(dataDirectory, topology, topology.getProcess(name));
                 KeyValueStore store = RocksKeyValueStore.open(directory.getStatePath())) {
             StateBackup.restoreRows(rows, backup, store);
+        }
+    }
+
+    /** Gives the formatted {@code dataDirectory} of the coordinator {@code name} the revocations of a backup. */
+    public static void restoreRevocations(
+            TopologyFile topology, String name, Path dataDirectory, List<String> revokedTokenHashes) {
+        try (DataDirectory directory = DataDirectory.open(dataDirectory, topology, topology.getProcess(name))) {
+            new RecordFile(directory)
+                    .writeRecords(ClusterRecords.newBuilder()
+                            .addAllRevokedTokenHashes(new TreeSet<>(revokedTokenHashes))
+                            .build());
         }
     }
 }

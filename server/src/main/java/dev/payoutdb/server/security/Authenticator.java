@@ -2,6 +2,7 @@ package dev.payoutdb.server.security;
 
 import com.google.common.hash.HashCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +93,27 @@ public final class Authenticator {
     public void setClusterRevocations(List<String> tokenHashes, boolean isCurrent) {
         clusterRevocations = tokenHashes.stream().map(HashCode::fromString).collect(Collectors.toSet());
         awaitsClusterRevocations = !isCurrent;
+    }
+
+    /** Returns the hashes of all tokens that this router knows to be revoked, sorted. */
+    public List<String> listRevocations() {
+        return Stream.concat(
+                        fileRevocations.stream(), clusterRevocations.stream().map(HashCode::toString))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Writes {@code tokenHashes} to the credential file, so that they outlive the coordinators' data. It blocks. */
+    public void storeRevocations(List<String> tokenHashes) {
+        try {
+            file.addRevocations(tokenHashes);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.info(
+                    "Only the coordinators and backups keep other routers' revocations, because {} is not writable: {}",
+                    file.getPath(),
+                    e.toString());
+        }
     }
 
     public int getCredentialCount() {

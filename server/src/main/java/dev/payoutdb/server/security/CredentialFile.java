@@ -93,6 +93,15 @@ public final class CredentialFile {
         });
     }
 
+    /** Lists {@code tokenHashes}, which other routers have revoked, as revoked in this file too. */
+    void addRevocations(List<String> tokenHashes) throws IOException {
+        SecretFiles.checkPermissions(path);
+        updateContent(content -> content.revokedTokenHashes()
+                .addAll(tokenHashes.stream()
+                        .filter(hash -> !content.revokedTokenHashes().contains(hash))
+                        .toList()));
+    }
+
     /** Reads the credentials, and throws if the file is missing, malformed or accessible to other users. */
     public List<Credential> read() throws IOException {
         return readContent().credentials();

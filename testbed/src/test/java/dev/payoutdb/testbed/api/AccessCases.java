@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Authentication, roles and revocation. */
@@ -32,7 +33,7 @@ abstract class AccessCases {
             assertThat(getStatus(api.client, operation))
                     .as(operation.id())
                     .isEqualTo(operation.isForClients() ? 400 : 403);
-            boolean isBackup = operation.id().equals("getBackup");
+            boolean isBackup = List.of("getBackup", "listRevokedTokens").contains(operation.id());
             assertThat(getStatus(api.auditor, operation))
                     .as(operation.id())
                     .isEqualTo(operation.isWrite() || isBackup ? 403 : 400);

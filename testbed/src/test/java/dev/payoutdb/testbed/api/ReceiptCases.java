@@ -69,6 +69,8 @@ abstract class ReceiptCases {
                 api.client.withToken(api.cluster.getClusterFile().backupToken());
 
         assertThat(backup.getJson("/v1/shards/0/backup").asText()).isNotEmpty();
+        assertThat(backup.getJson("/v1/revoked-tokens").get("token_sha256").isArray())
+                .isTrue();
 
         backup.post("/v1/payouts", ApiFixture.createPayout("by-backup-role", "w1", 100))
                 .expectStatus(403);

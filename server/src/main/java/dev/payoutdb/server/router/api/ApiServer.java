@@ -84,7 +84,7 @@ public final class ApiServer {
         environment.conditions().addSource(sink -> reportConditions(environment.processName(), sink));
         Dispatcher dispatcher = new Dispatcher(
                 environment,
-                Routes.create(environment, router, health, incidents, staticFiles),
+                Routes.create(environment, router, health, incidents, staticFiles, authenticator),
                 authenticator,
                 budget,
                 connections);

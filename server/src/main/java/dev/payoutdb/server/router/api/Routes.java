@@ -12,6 +12,7 @@ import dev.payoutdb.server.router.api.health.HealthEndpoint;
 import dev.payoutdb.server.router.api.health.HealthMonitor;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Exchange.Continuation;
+import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Route;
 import dev.payoutdb.server.router.api.http.Route.Access;
 import dev.payoutdb.server.router.api.http.StaticFiles;
@@ -32,6 +33,7 @@ import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
 import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
 import dev.payoutdb.server.router.api.operator.ShardEndpoints;
 import dev.payoutdb.server.router.api.payouts.ClientEndpoints;
+import dev.payoutdb.server.security.Authenticator;
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +54,12 @@ final class Routes {
     private Routes() {}
 
     static List<Route> create(
-            Environment environment, Router router, HealthMonitor health, IncidentIndex incidents, StaticFiles files) {
+            Environment environment,
+            Router router,
+            HealthMonitor health,
+            IncidentIndex incidents,
+            StaticFiles files,
+            Authenticator authenticator) {
         AdminClient client = new AdminClient(environment, router);
         Routes table = new Routes();
         table.addClientRoutes(new ClientEndpoints(environment, router));
@@ -88,6 +95,11 @@ final class Routes {
                 Access.BACKUP,
                 new BackupEndpoint(environment, client, router)::streamBackup,
                 STALENESS);
+        table.addGet(
+                "/v1/revoked-tokens",
+                Access.BACKUP,
+                exchange -> exchange.replyObject(
+                        json -> JsonValues.writeStrings(json, "token_sha256", authenticator.listRevocations())));
         files.getPaths().forEach(path -> table.addGet(path, PUBLIC, files::serve));
         return List.copyOf(table.routes);
     }
