@@ -3,6 +3,7 @@ package dev.payoutdb.server.coordinator;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.server.protocol.Memberships;
 import java.util.function.Consumer;
 
 /**
@@ -11,13 +12,24 @@ import java.util.function.Consumer;
  */
 public interface CoordinationStore {
     /**
-     * Atomically stores {@code record} if the shard's stored epoch (0 if absent) is less than the record's. The result
-     * is {@code record}, or a committed record whose epoch is at least as great.
+     * Atomically stores {@code record} if it {@link #supersedes(ShardRecord, ShardRecord) supersedes} the shard's stored
+     * record. The result is {@code record}, or a committed record that it does not supersede.
      */
     void takeEpoch(int shard, ShardRecord record, Consumer<ShardRecord> onResult);
 
-    /** Atomically stores the declaration or withdrawal if it {@link #supersedes} its site's latest one. */
+    /** Atomically stores the declaration or withdrawal if it {@link #supersedes(DeclareSite, long) supersedes} its site's latest one. */
     void declareSite(DeclareSite declaration, Runnable onStored);
+
+    /**
+     * Returns whether {@code record} replaces {@code stored}. So a candidate knows every witness on which an earlier
+     * primary can commit, and no earlier primary can add one afterwards.
+     */
+    static boolean supersedes(ShardRecord record, ShardRecord stored) {
+        return record.getGrant().equals(stored.getGrant())
+                ? Memberships.isNewer(record.getMembership(), stored.getMembership())
+                : record.getGrant().getEpoch() > stored.getGrant().getEpoch()
+                        && !Memberships.isNewer(stored.getMembership(), record.getMembership());
+    }
 
     /** Returns whether {@code declaration} replaces one with {@code storedVersion}, which is 0 if there is none. */
     static boolean supersedes(DeclareSite declaration, long storedVersion) {

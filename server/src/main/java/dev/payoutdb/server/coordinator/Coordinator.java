@@ -103,6 +103,7 @@ public final class Coordinator {
                         request.getTakeEpoch().getRecord(),
                         replySender.andThen(
                                 reply -> environment.loop().execute(() -> forwardSealIfGranted(envelope, reply))));
+            case REGISTER_WITNESSES -> takeEpoch(peer, shard, request.getRegisterWitnesses(), replySender);
             case READ_CLUSTER -> readCluster(shard, request.getReadCluster(), replySender);
             case DECLARE_SITE -> declareSite(peer, request.getDeclareSite(), replySender);
             case OPERATION_NOT_SET -> LOG.debug("Ignoring message={} from peer={}", envelope.getMessageCase(), peer);

@@ -178,7 +178,7 @@ public final class MessagePolicy {
 
     private static boolean mayRequest(ProcessSpec sender, int shard, CoordinatorRequest request) {
         return switch (request.getOperationCase()) {
-            case TAKE_EPOCH -> Party.SHARD_NODE.includes(sender, shard);
+            case TAKE_EPOCH, REGISTER_WITNESSES -> Party.SHARD_NODE.includes(sender, shard);
             case DECLARE_SITE -> Party.ROUTER.includes(sender, shard);
             case READ_CLUSTER -> true;
             case OPERATION_NOT_SET -> false;

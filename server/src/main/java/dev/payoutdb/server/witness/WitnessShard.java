@@ -14,11 +14,13 @@ import dev.payoutdb.core.proto.Seal;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessAppendReply.Result;
+import dev.payoutdb.core.proto.WitnessMembership;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.function.Consumer;
@@ -37,7 +39,7 @@ final class WitnessShard {
     private final long incarnation;
     private final PrimaryLiveness liveness;
 
-    /** In memory only, so that every restart needs a new readmission. */
+    /** In memory only, so that every restart needs a new readmission. So does a change of this witness's member entry. */
     private boolean readmitted;
 
     /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
@@ -56,6 +58,9 @@ final class WitnessShard {
             storage.saveMetadata(storage.getMetadata().toBuilder()
                     .setHistory(getPromise().getEpoch() > 0 ? Histories.UNIDENTIFIED : Histories.EMPTY));
         }
+        if (storage.getMetadata().getStoreId() == 0) {
+            storage.saveMetadata(storage.getMetadata().toBuilder().setStoreId(incarnation));
+        }
     }
 
     History getHistory() {
@@ -68,6 +73,24 @@ final class WitnessShard {
         if (!storage.getMetadata().hasHistory() || !adopted.equals(getHistory())) {
             storage.saveMetadata(storage.getMetadata().toBuilder().setHistory(adopted));
         }
+    }
+
+    private WitnessMembership getMembership() {
+        return storage.getMetadata().getMembership();
+    }
+
+    private void adoptMembership(WitnessMembership membership) {
+        if (Memberships.isNewer(membership, getMembership())) {
+            readmitted &= hasCurrentEntry(membership);
+            storage.saveMetadata(storage.getMetadata().toBuilder().setMembership(membership));
+        }
+    }
+
+    /** Returns whether {@code membership} has the entry that the stored membership has for this incarnation. */
+    private boolean hasCurrentEntry(WitnessMembership membership) {
+        return Memberships.findMember(getMembership(), incarnation)
+                .filter(membership.getMembersList()::contains)
+                .isPresent();
     }
 
     EpochGrant getPromise() {
@@ -120,6 +143,8 @@ final class WitnessShard {
     WitnessStatus getStatus() {
         return liveness.createStatus()
                 .setIncarnation(incarnation)
+                .setStoreId(storage.getMetadata().getStoreId())
+                .setMembership(getMembership())
                 .setPromise(getPromise())
                 .setReadmitted(isReadmitted())
                 .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
@@ -152,10 +177,12 @@ final class WitnessShard {
         WitnessAppendReply.Builder reply = WitnessAppendReply.newBuilder()
                 .setEpoch(append.getGrant().getEpoch())
                 .setIncarnation(incarnation)
+                .setStoreId(storage.getMetadata().getStoreId())
                 .setRound(append.getRound())
                 .setUsedCapacityPercent((int) (100 * capacity.computeUsedShare()));
         if (acceptGrant(append.getGrant())) {
             adoptHistory(history);
+            adoptMembership(append.getMembership());
             reply.setResult(appendChunks(append, reply));
         } else {
             reply.setResult(Result.FENCED).setPromise(getPromise());
@@ -163,14 +190,17 @@ final class WitnessShard {
         boolean readmits = !readmitted
                 && reply.getResult() == Result.ACCEPTED
                 && append.getReadmitIncarnation() == incarnation
+                && hasCurrentEntry(append.getMembership())
                 && reply.getMatchedPosition() >= append.getReadmitPosition();
         if (readmits && !storage.getMetadata().getAdmittedOnce()) {
             storage.saveMetadata(storage.getMetadata().toBuilder().setAdmittedOnce(true));
         }
         store.sync(() -> {
-            readmitted |=
-                    readmits && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
+            readmitted |= readmits
+                    && hasCurrentEntry(append.getMembership())
+                    && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
             output.accept(reply.setReadmitted(isReadmitted())
+                    .setMembershipVersion(getMembership().getVersion())
                     .setEmpty(!storage.getMetadata().getAdmittedOnce())
                     .build());
         });

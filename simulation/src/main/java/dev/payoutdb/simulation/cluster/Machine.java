@@ -47,6 +47,9 @@ public final class Machine {
     private final SimulatedCluster cluster;
     private final World world;
     private final ProcessSpec spec;
+    /** Differs from the machine's name if the machine has replaced another under that one's name. */
+    private final String processName;
+
     private CompositeMeterRegistry metrics = new CompositeMeterRegistry();
     private Conditions conditions = new Conditions();
     private final long maxBlockingNanos;
@@ -78,7 +81,8 @@ public final class Machine {
             SimulatedEnsemble.@Nullable State member,
             ClusterRecords clusterRecords) {}
 
-    Machine(SimulatedCluster cluster, World world, ProcessSpec spec, long maxBlockingNanos) {
+    Machine(SimulatedCluster cluster, World world, ProcessSpec spec, String processName, long maxBlockingNanos) {
+        this.processName = processName;
         this.cluster = cluster;
         this.world = world;
         this.spec = spec;
@@ -88,7 +92,7 @@ public final class Machine {
         loop = new SimulatedEventLoop(world, spec.name(), maxBlockingNanos, this::handleFailure);
         if (spec.kind() == ProcessKind.WITNESS) {
             try (LogStore logStore = openJournal()) {
-                Witness.format(cluster.getTopology(), spec.name(), logStore);
+                Witness.format(cluster.getTopology(), processName, logStore);
             }
         }
         loop.terminate();
@@ -101,6 +105,10 @@ public final class Machine {
     /** Gives this machine a topology file of its own, or the cluster's if {@code topology} is null. */
     public void setTopology(@Nullable Topology topology) {
         ownTopology = topology;
+    }
+
+    Topology getTopology() {
+        return ownTopology == null ? cluster.getTopology() : ownTopology;
     }
 
     public String getName() {
@@ -243,7 +251,7 @@ public final class Machine {
 
     /** Kills the process, and gives it the disk with which it would join a new cluster. */
     public void reformat() {
-        restoreDisk(new Machine(cluster, world, spec, maxBlockingNanos).copyDisk());
+        restoreDisk(new Machine(cluster, world, spec, processName, maxBlockingNanos).copyDisk());
     }
 
     /** Kills the process, and damages one file of its journal. */
@@ -358,11 +366,11 @@ public final class Machine {
     private void startProcess() {
         metrics = new CompositeMeterRegistry();
         Environment environment = new Environment(
-                spec.name(),
+                processName,
                 loop,
                 cluster.getNetwork().connect(spec.name(), loop),
                 world.random().split(),
-                () -> ownTopology == null ? cluster.getTopology() : ownTopology,
+                this::getTopology,
                 metrics);
         conditions = environment.conditions();
         switch (spec.kind()) {

@@ -32,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All processes of a formatted cluster, with their network, their bank and the monitor that checks them. */
@@ -51,6 +52,7 @@ public final class SimulatedCluster {
     private final GrantMonitor grantMonitor;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<String, String> providerByKey = new HashMap<>();
+    private final List<String> replacements = new ArrayList<>();
     private Topology topology;
 
     public SimulatedCluster(World world, ClusterConfig config) {
@@ -74,7 +76,8 @@ public final class SimulatedCluster {
         for (ProcessKind kind : ProcessKind.values()) {
             for (ProcessSpec spec : topology.getProcesses(kind)) {
                 network.addHost(spec.name(), Site.parse(spec.site()));
-                machines.put(spec.name(), new Machine(this, world.split(), spec, config.getMaxBlockingNanos()));
+                machines.put(
+                        spec.name(), new Machine(this, world.split(), spec, spec.name(), config.getMaxBlockingNanos()));
             }
         }
     }
@@ -95,6 +98,35 @@ public final class SimulatedCluster {
     /** Gives every process the settings of {@code config}, as a changed topology file does. */
     public void reloadTopology(ClusterConfig config) {
         topology = config.createTopology();
+    }
+
+    /**
+     * Adds an empty, stopped machine that replaces the witness {@code replaced}, under a new name if {@code isRenamed}, and
+     * else at a new address. The replaced machine keeps running. It keeps its topology file, as do {@code staleMachines}.
+     */
+    public Machine replaceWitness(Machine replaced, boolean isRenamed, List<Machine> staleMachines) {
+        ProcessSpec old = replaced.getSpec();
+        ProcessSpec spec = new ProcessSpec(old.name() + "-2", old.kind(), old.site(), old.shard(), old.witnessGroup());
+        String processName = isRenamed ? spec.name() : old.name();
+        List<Machine> unchanged =
+                Stream.concat(staleMachines.stream(), Stream.of(replaced)).toList();
+        unchanged.forEach(machine -> machine.setTopology(machine.getTopology()));
+        topology = TopologyEdits.renameProcess(topology, old.name(), processName);
+        network.addHost(spec.name(), replaced.getSite(), processName);
+        monitor.addProcess(spec);
+        Machine replacement = new Machine(this, world.split(), spec, processName, config.getMaxBlockingNanos());
+        replacement.destroy();
+        replacements.forEach(earlier -> network.setAddress(spec.name(), earlier));
+        replacements.add(spec.name());
+        machines.put(spec.name(), replacement);
+        getOtherMachines(unchanged).forEach(machine -> network.setAddress(machine.getName(), spec.name()));
+        return replacement;
+    }
+
+    /** Gives {@code machine} the cluster's topology file, with the addresses of all replacements. */
+    public void updateTopologyFile(Machine machine) {
+        machine.setTopology(null);
+        replacements.forEach(replacement -> network.setAddress(machine.getName(), replacement));
     }
 
     public SimulatedNetwork getNetwork() {

@@ -54,6 +54,11 @@ public final class TopologyEdits {
         return editProcess(base, name, old -> new ProcessSpec(name, old.kind(), old.site(), old.shard(), group));
     }
 
+    static Topology renameProcess(Topology base, String name, String newName) {
+        return editProcess(
+                base, name, old -> new ProcessSpec(newName, old.kind(), old.site(), old.shard(), old.witnessGroup()));
+    }
+
     private static Topology editProcess(Topology base, String name, UnaryOperator<ProcessSpec> edit) {
         return copyTopology(
                 base,

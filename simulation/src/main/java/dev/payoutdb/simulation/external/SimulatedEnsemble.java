@@ -128,7 +128,7 @@ public final class SimulatedEnsemble {
             writeQuorum(
                     data -> {
                         ShardRecord stored = data.getShardsOrDefault(shard, ShardRecord.getDefaultInstance());
-                        if (stored.getGrant().getEpoch() < record.getGrant().getEpoch()) {
+                        if (CoordinationStore.supersedes(record, stored)) {
                             data.putShards(shard, record);
                         }
                     },

@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -32,12 +33,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the safety rules at every step, from the messages, the log stores and the requests to the bank. */
 public final class ProtocolMonitor {
     private final World world;
-    private final Topology topology;
+    private Topology topology;
     /** The primary and two witnesses, or one in a run that starts in evidence-only mode. */
     private final int requiredBodyCopyCount;
 
@@ -61,6 +63,18 @@ public final class ProtocolMonitor {
             witnessReplies.add(new WitnessReplies());
             regions.add(new RegionProgress(topology.getNodes(shard)));
         }
+    }
+
+    /** Makes a machine known that was added after the format. */
+    public void addProcess(ProcessSpec process) {
+        topology = new Topology(
+                topology.getClusterId(),
+                topology.getInitialWitnessGroups(),
+                Stream.concat(topology.getAllProcesses().stream(), Stream.of(process))
+                        .toList(),
+                topology.isManualSignOff(),
+                topology.getSettingOverrides(),
+                topology.getProvider());
     }
 
     public ShardHistory getHistory(int shard) {

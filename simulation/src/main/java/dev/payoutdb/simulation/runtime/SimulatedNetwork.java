@@ -35,7 +35,17 @@ public final class SimulatedNetwork {
     }
 
     public void addHost(String name, Site site) {
-        hosts.put(name, new Host(name, site));
+        addHost(name, site, name);
+    }
+
+    /** Adds a host whose process runs under {@code processName}. Only those whom {@link #setAddress} tells can reach it. */
+    public void addHost(String name, Site site, String processName) {
+        hosts.put(name, new Host(name, site, processName));
+    }
+
+    /** Makes {@code source} reach the process name of {@code destination} on that host, as a changed address does. */
+    public void setAddress(String source, String destination) {
+        getHost(source).hostsByProcessName.put(getHost(destination).processName, destination);
     }
 
     /** Returns the network of a new incarnation of {@code name}, which replaces the previous one. */
@@ -89,7 +99,10 @@ public final class SimulatedNetwork {
         Endpoint closed = host.endpoint;
         hosts.keySet().stream().sorted().map(this::getHost).forEach(peer -> {
             Endpoint observer = peer.endpoint;
-            if (observer == null || observer.exitListener == null || !isConnectable(name, peer.name)) {
+            if (observer == null
+                    || observer.exitListener == null
+                    || !isConnectable(name, peer.name)
+                    || !peer.resolveHost(host.processName).equals(name)) {
                 return;
             }
             Consumer<String> listener = observer.exitListener;
@@ -97,7 +110,7 @@ public final class SimulatedNetwork {
             // The close, the new connection's first packet, and its refusal.
             world.scheduler().scheduleNanos(3 * oneWayNanos, () -> {
                 if (Objects.equals(host.endpoint, closed) && isConnectable(name, peer.name)) {
-                    observer.loop.runTask(() -> listener.accept(name));
+                    observer.loop.runTask(() -> listener.accept(host.processName));
                 }
             });
         });
@@ -171,12 +184,19 @@ public final class SimulatedNetwork {
     private static final class Host {
         private final String name;
         private final Site site;
+        private final String processName;
+        private final Map<String, String> hostsByProcessName = new HashMap<>();
         private final Map<String, Long> lastArrivalNanos = new HashMap<>();
         private @Nullable Endpoint endpoint;
 
-        Host(String name, Site site) {
+        Host(String name, Site site, String processName) {
             this.name = name;
             this.site = site;
+            this.processName = processName;
+        }
+
+        String resolveHost(String peer) {
+            return hostsByProcessName.getOrDefault(peer, peer);
         }
     }
 
@@ -193,7 +213,7 @@ public final class SimulatedNetwork {
 
         @Override
         public void send(String peer, Envelope envelope) {
-            Packet packet = new Packet(name, peer, envelope);
+            Packet packet = new Packet(name, getHost(name).resolveHost(peer), envelope);
             if (world.trace().isEnabled(Trace.Level.MESSAGES)) {
                 world.trace().write(Trace.Level.MESSAGES, name, "->", peer, envelope);
             }
@@ -217,7 +237,11 @@ public final class SimulatedNetwork {
         }
 
         void deliver(Packet packet) {
-            loop.runTask(() -> receiver.receive(packet.source(), packet.envelope()));
+            String peer = getHost(packet.source()).processName;
+            // The transport refuses a second process under one name.
+            if (getHost(name).resolveHost(peer).equals(packet.source())) {
+                loop.runTask(() -> receiver.receive(peer, packet.envelope()));
+            }
         }
     }
 }

@@ -308,8 +308,14 @@ class ForcedFailoverTest extends ForcedScenario {
         PacketFilter commit = network.holdPackets(matchTo(standby, MessageCase.WITNESS_APPEND_REPLY));
         operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
         awaitMatch(commit);
-        PacketFilter survey = network.holdPackets(
-                matchTo(standby, MessageCase.WITNESS_STATUS).or(matchTo(standby, MessageCase.COORDINATOR_REPLY)));
+        // The forced epoch commits only once the coordinators have answered the registration of its witnesses.
+        List<Packet> registrations = recordPackets(
+                packet -> packet.envelope().getCoordinatorRequest().hasRegisterWitnesses());
+        PacketFilter survey = network.holdPackets(matchTo(standby, MessageCase.WITNESS_STATUS)
+                .or(matchTo(standby, MessageCase.COORDINATOR_REPLY)
+                        .and(reply -> registrations.stream()
+                                .noneMatch(request -> request.envelope().getRequestId()
+                                        == reply.envelope().getRequestId()))));
         operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
         awaitMatch(survey);
         cluster.runFor(100);

@@ -133,7 +133,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
             while (true) {
                 LocalSessions.VersionedValue value = current.readValue(name);
                 ShardRecord stored = Protos.parse(ShardRecord.parser(), value.content());
-                if (stored.getGrant().getEpoch() >= record.getGrant().getEpoch()) {
+                if (!CoordinationStore.supersedes(record, stored)) {
                     return stored;
                 }
                 if (current.compareAndSet(name, value.version(), record.toByteString())) {

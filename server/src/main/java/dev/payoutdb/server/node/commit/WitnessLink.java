@@ -3,10 +3,12 @@ package dev.payoutdb.server.node.commit;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.MembershipVersion;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessAppendReply.Result;
+import dev.payoutdb.core.proto.WitnessMember;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.storage.log.ShardLog;
@@ -23,6 +25,7 @@ public final class WitnessLink {
 
     private final ShardContext context;
     private final String name;
+    private final WitnessRegistration registration;
     private final Deque<InFlight> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
     private long nextSequence = 1;
@@ -30,6 +33,11 @@ public final class WitnessLink {
     /** Rejections of appends before this sequence predate the last rewind, and say nothing new. */
     private long rewindSequence;
 
+    /** The process that this link last heard, or until then the one that an earlier primary used in its position. */
+    private WitnessMember member;
+
+    private MembershipVersion reportedVersion = MembershipVersion.getDefaultInstance();
+    private long lastReplySequence;
     private long sentPosition;
     private long matchedPosition;
     private long confirmedRound;
@@ -44,8 +52,15 @@ public final class WitnessLink {
     private boolean hasReplied;
     private boolean fenced;
 
-    WitnessLink(ShardContext context, String name, long sentPosition) {
+    WitnessLink(
+            ShardContext context,
+            WitnessRegistration registration,
+            String name,
+            WitnessMember member,
+            long sentPosition) {
         this.context = context;
+        this.registration = registration;
+        this.member = member;
         this.name = name;
         this.sentPosition = sentPosition;
         lastReplyAtMs = context.getMonotonicMs();
@@ -68,7 +83,28 @@ public final class WitnessLink {
     }
 
     boolean isFenced() {
-        return fenced;
+        return fenced || (hasReplied && !isRegistered() && registration.isRefused());
+    }
+
+    WitnessMember getMember() {
+        return member;
+    }
+
+    /** Makes the process that has answered under this link's name the member to register. */
+    void observeProcess(long storeId, long processIncarnation) {
+        if (member.getIncarnation() != processIncarnation) {
+            member = WitnessMember.newBuilder()
+                    .setName(name)
+                    .setStoreId(storeId)
+                    .setIncarnation(processIncarnation)
+                    .setAdmissionId(context.environment().createRandomId())
+                    .build();
+        }
+    }
+
+    /** Returns whether every later candidate knows that this epoch may commit on the process that answers. */
+    private boolean isRegistered() {
+        return hasReplied && registration.getMembership().getMembersList().contains(member);
     }
 
     public int getUsedCapacityPercent() {
@@ -83,15 +119,20 @@ public final class WitnessLink {
         return matchedPosition;
     }
 
+    /** Returns the position up to which this witness counts in a commit. */
+    long getCountedPosition() {
+        return isRegistered() ? matchedPosition : 0;
+    }
+
     long getConfirmedRound() {
-        return confirmedRound;
+        return isRegistered() ? confirmedRound : 0;
     }
 
     public PeerHealth getHealth() {
         return PeerHealth.newBuilder()
                 .setName(name)
                 .setReachable(isReachable())
-                .setReadmitted(readmitted && !fenced)
+                .setReadmitted(readmitted && isRegistered() && !fenced)
                 .setMatchedPosition(matchedPosition)
                 .setUsedCapacityPercent(usedCapacityPercent)
                 .build();
@@ -117,8 +158,11 @@ public final class WitnessLink {
         ShardLog log = context.getLog();
         sentPosition = Math.max(sentPosition, log.getBase().getPosition());
         append.setPrevious(context.getLogPoint(sentPosition));
-        if (!readmitted) {
+        if (!readmitted && isRegistered()) {
             append.setReadmitIncarnation(incarnation).setReadmitPosition(readmitPosition);
+        }
+        if (!readmitted || !reportedVersion.equals(registration.getMembership().getVersion())) {
+            append.setMembership(registration.getMembership());
         }
         if (canSendChunks()) {
             int byteCount = 0;
@@ -153,6 +197,11 @@ public final class WitnessLink {
 
     /** Takes in a reply, and returns whether it shows anew that the witness is behind this log's base. */
     boolean receive(long sequence, WitnessAppendReply reply, WitnessRetention retention) {
+        if (reply.getIncarnation() != incarnation && sequence < lastReplySequence) {
+            // A late reply of a replaced incarnation must not displace its successor.
+            return false;
+        }
+        lastReplySequence = Math.max(lastReplySequence, sequence);
         hasReplied = true;
         lastReplyAtMs = context.getMonotonicMs();
         usedCapacityPercent = reply.getUsedCapacityPercent();
@@ -169,6 +218,8 @@ public final class WitnessLink {
             readmitPosition = context.getLog().getEnd().getPosition();
             matchedPosition = 0;
         }
+        observeProcess(reply.getStoreId(), incarnation);
+        reportedVersion = reply.getMembershipVersion();
         if (reply.getEmpty() && retention.awaitsBodiesFromPeers(this)) {
             readmitPosition = UNREACHABLE_POSITION;
         } else if (readmitPosition == UNREACHABLE_POSITION) {

@@ -7,15 +7,22 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.MembershipVersion;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.proto.WitnessMember;
+import dev.payoutdb.core.proto.WitnessMembership;
+import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +50,7 @@ public final class WitnessQuorum {
     private final Scope scope;
     private final Leadership leadership;
     private final WitnessRetention retention;
+    private final WitnessRegistration registration;
     private final List<WitnessLink> links = new ArrayList<>();
     private final Map<WitnessLink, WitnessRefill> refills = new HashMap<>();
     private final @Nullable WitnessLink bodyLink;
@@ -85,17 +93,27 @@ public final class WitnessQuorum {
         LogSummary ownLog = context.getLog().getSummary();
         epochStartPosition = ownLog.getEndPosition();
         lastHeartbeatAtMs = context.getMonotonicMs();
-        for (String witness : context.getWitnesses(leadership.shardRecord().getWitnessGroup())) {
+        registration = new WitnessRegistration(context, scope, leadership.shardRecord(), this::countRegistered);
+        List<String> witnesses = context.getWitnesses(leadership.shardRecord().getWitnessGroup());
+        Map<String, WitnessMember> members = assignMembers(witnesses, registration.getMembership());
+        for (String witness : witnesses) {
             LogSummary sealedLog = leadership.sealedLogs().get(witness);
             long commonPosition = sealedLog == null
                     ? LogSummaries.NO_COMMON_POSITION
                     : LogSummaries.findCommonPosition(ownLog, sealedLog);
             links.add(new WitnessLink(
                     context,
+                    registration,
                     witness,
+                    members.getOrDefault(witness, WitnessMember.getDefaultInstance()),
                     commonPosition == LogSummaries.NO_COMMON_POSITION ? epochStartPosition - 1 : commonPosition));
         }
         for (WitnessLink link : links) {
+            // The first membership must have all sealed stores, because the next seal takes any other store for empty.
+            WitnessStatus status = leadership.sealedStatuses().get(link.getName());
+            if (status != null) {
+                link.observeProcess(status.getStoreId(), status.getIncarnation());
+            }
             refills.put(
                     link,
                     new WitnessRefill(
@@ -105,6 +123,21 @@ public final class WitnessQuorum {
                 .filter(link -> context.isInOwnSite(link.getName()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** A witness under a new name takes over the entry of a name that is gone, which stays registered until it answers. */
+    private static Map<String, WitnessMember> assignMembers(List<String> witnesses, WitnessMembership membership) {
+        Map<String, WitnessMember> members = new HashMap<>();
+        Deque<WitnessMember> unassigned = new ArrayDeque<>();
+        for (WitnessMember member : membership.getMembersList()) {
+            if (witnesses.contains(member.getName())) {
+                members.put(member.getName(), member);
+            } else {
+                unassigned.add(member);
+            }
+        }
+        witnesses.forEach(witness -> members.computeIfAbsent(witness, _ -> unassigned.poll()));
+        return members;
     }
 
     void start(Runnable onRoundConfirmed) {
@@ -224,6 +257,9 @@ public final class WitnessQuorum {
                 if (link.receive(envelope.getRequestId(), reply, retention)) {
                     requireNonNull(refills.get(link)).advance(reply.getLog());
                 }
+                if (reply.getResult() != WitnessAppendReply.Result.FENCED) {
+                    registerMembers(reply.getMembershipVersion());
+                }
                 if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {
                     chunksAwaitingBodies
                             .subSet(reply.getBodiesAfterPosition(), false, reply.getMatchedPosition(), true)
@@ -232,15 +268,35 @@ public final class WitnessQuorum {
                 if (reply.getResult() != WitnessAppendReply.Result.FULL) {
                     sendBacklog(link);
                 }
-                completeHeartbeat();
-                advanceCommit();
-                onRoundConfirmed.run();
+                countReplies();
             }
         }
     }
 
+    private void registerMembers(MembershipVersion reportedVersion) {
+        registration.registerMembers(
+                links.stream()
+                        .map(WitnessLink::getMember)
+                        .filter(member -> member.getIncarnation() != 0)
+                        .sorted(Comparator.comparing(WitnessMember::getName))
+                        .toList(),
+                reportedVersion);
+    }
+
+    private void countRegistered() {
+        // This round readmits the new members.
+        replicate();
+        countReplies();
+    }
+
+    private void countReplies() {
+        completeHeartbeat();
+        advanceCommit();
+        onRoundConfirmed.run();
+    }
+
     private void advanceCommit() {
-        long evidencePosition = Math.min(durablePosition, getQuorumValue(WitnessLink::getMatchedPosition));
+        long evidencePosition = Math.min(durablePosition, getQuorumValue(WitnessLink::getCountedPosition));
         long bodyPosition = chunksAwaitingBodies.isEmpty() ? Long.MAX_VALUE : chunksAwaitingBodies.first() - 1;
         if (bodyPosition < evidencePosition) {
             scheduleBodyCheck(bodyPosition + 1);

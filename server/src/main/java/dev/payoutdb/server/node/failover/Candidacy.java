@@ -28,6 +28,7 @@ import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +162,10 @@ public final class Candidacy {
             return;
         }
         if (!stored.equals(grant)) {
-            failCandidacy("node=%s has taken epoch=%d".formatted(stored.getNode(), stored.getEpoch()));
+            failCandidacy(
+                    stored.getEpoch() < grant.getEpoch()
+                            ? "the primary of epoch=%d has registered another witness".formatted(stored.getEpoch())
+                            : "node=%s has taken epoch=%d".formatted(stored.getNode(), stored.getEpoch()));
             return;
         }
         recovery.transitionTo(Phase.SEALING);
@@ -214,20 +218,25 @@ public final class Candidacy {
         }
         sealed.put(witness, status);
         long forcedEpoch = inputs.oldForcedEpoch();
+        Collection<WitnessStatus> statuses = getMemberStatuses().getStatuses().values();
         if (status.getForcedEpoch() > forcedEpoch) {
             failCandidacy("witness=%s knows forced_epoch=%d".formatted(witness, status.getForcedEpoch()));
         } else if (!recovery.hasReached(Phase.COPYING_TAIL)
                 && !isForced()
-                && SealQuorum.isSufficient(sealed.values(), forcedEpoch)) {
-            LogSummary selected = SealQuorum.selectEvidence(sealed.values(), forcedEpoch);
+                && SealQuorum.isSufficient(statuses, forcedEpoch)) {
+            LogSummary selected = SealQuorum.selectEvidence(statuses, forcedEpoch);
             // The third witness may have trimmed less than the first two.
             if (sealed.size() == SealQuorum.WITNESS_COUNT || LogSummaries.contains(selected, context.getCommitted())) {
                 if (!EpochStarts.hasUnknownRange(epochStart)) {
-                    epochStart.setAssumption(SealQuorum.findAssumption(sealed.values(), forcedEpoch));
+                    epochStart.setAssumption(SealQuorum.findAssumption(statuses, forcedEpoch));
                 }
                 copyGap(selected, getWitnessSources());
             }
         }
+    }
+
+    private MemberStatuses getMemberStatuses() {
+        return new MemberStatuses(inputs.shardRecord().getMembership(), sealed);
     }
 
     private List<CopyPlan.Source> getWitnessSources() {
@@ -332,11 +341,12 @@ public final class Candidacy {
                 .build();
         log.append(chunk);
 
-        Map<String, LogSummary> sealedLogs = new TreeMap<>();
-        sealed.forEach((witness, status) -> sealedLogs.put(witness, status.getLog()));
         scope.close();
         recovery.transitionTo(Phase.APPLYING_TAIL);
-        onPromoted.accept(new Leadership(inputs.shardRecord(), epochStart.build(), sealedLogs, recovery));
+        ShardRecord shardRecord = inputs.shardRecord().toBuilder()
+                .setMembership(getMemberStatuses().getMembership())
+                .build();
+        onPromoted.accept(new Leadership(shardRecord, epochStart.build(), new TreeMap<>(sealed), recovery));
     }
 
     private void failCandidacy(String reason) {

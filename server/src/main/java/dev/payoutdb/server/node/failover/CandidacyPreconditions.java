@@ -14,9 +14,11 @@ import org.slf4j.LoggerFactory;
 final class CandidacyPreconditions {
     private static final Logger LOG = LoggerFactory.getLogger(CandidacyPreconditions.class);
     private static final long REPORT_LIFETIME_MS = 2_000;
+    private static final String DATA_REMEDY = "See 'Damaged and foreign data' in the runbook.";
 
     private final ShardContext context;
     private String blocker = "";
+    private String remedy = "";
     private boolean stopping;
     private long blockedAtMs = ShardContext.NEVER_MS;
 
@@ -29,13 +31,28 @@ final class CandidacyPreconditions {
         if (context.getState().isReloading()) {
             return false;
         }
+        recordBlocker(findBlocker(plan, statuses).orElse(""), DATA_REMEDY);
+        return blocker.isEmpty();
+    }
+
+    /** Reports that there is no seal quorum, and that replaced processes answer under the names {@code witnesses}. */
+    void reportReplacedWitnesses(List<String> witnesses) {
+        if (!witnesses.isEmpty()) {
+            recordBlocker(
+                    "it has no seal quorum: the process that it reaches as %s has been replaced, or has the disk of one that was"
+                            .formatted(String.join(" and ", witnesses)),
+                    "Give this node the current topology file, and stop the replaced witness. Do not force a failover while the witnesses in use can return.");
+        }
+    }
+
+    private void recordBlocker(String cause, String causeRemedy) {
         String previous = blocker;
-        blocker = findBlocker(plan, statuses).orElse("");
+        blocker = cause;
+        remedy = causeRemedy;
         blockedAtMs = context.getMonotonicMs();
         if (!blocker.isEmpty() && !blocker.equals(previous)) {
             LOG.warn("This node takes no epoch, because {}", blocker);
         }
-        return blocker.isEmpty();
     }
 
     void markStopping() {
@@ -74,7 +91,7 @@ final class CandidacyPreconditions {
                     Severity.WARNING,
                     context.getName(),
                     "It cannot become the primary, because %s.".formatted(blocker),
-                    "See 'Damaged and foreign data' in the runbook.");
+                    remedy);
         }
     }
 }

@@ -221,6 +221,7 @@ public final class FailureDetector {
         if (plan == null || !plan.isForced()) {
             long forcedEpoch = survey.getForcedEpoch();
             if (!SealQuorum.isSufficient(statuses, forcedEpoch)) {
+                preconditions.reportReplacedWitnesses(survey.getMemberStatuses().listReplaced());
                 return;
             }
             LogSummary evidence = SealQuorum.selectEvidence(statuses, forcedEpoch);
@@ -363,6 +364,7 @@ public final class FailureDetector {
                         .setCandidacyId(context.environment().createRandomId())
                         .setNode(context.getName()))
                 .setWitnessGroup(plan.witnessGroup().isEmpty() ? previous.getWitnessGroup() : plan.witnessGroup())
+                .setMembership(survey.getMemberStatuses().getMembership())
                 .setForcedEpoch(plan.isForced() ? epoch : survey.getForcedEpoch())
                 .build();
         long silenceMs =

@@ -10,6 +10,7 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
 import java.util.List;
@@ -138,6 +139,9 @@ final class Survey {
             }
             shardRecord = record;
             recordChangedAtMs = context.getMonotonicMs();
+        } else if (record.getGrant().getEpoch() == shardRecord.getGrant().getEpoch()
+                && Memberships.isNewer(record.getMembership(), shardRecord.getMembership())) {
+            shardRecord = record;
         }
     }
 
@@ -170,14 +174,18 @@ final class Survey {
     }
 
     List<WitnessStatus> getStatuses() {
-        return getRecentObservations().map(entry -> entry.getValue().status()).toList();
+        return List.copyOf(getStatusesByWitness().values());
     }
 
     Map<String, WitnessStatus> getStatusesByWitness() {
+        return getMemberStatuses().getStatuses();
+    }
+
+    MemberStatuses getMemberStatuses() {
         Map<String, WitnessStatus> statuses = new TreeMap<>();
         getRecentObservations()
                 .forEach(entry -> statuses.put(entry.getKey(), entry.getValue().status()));
-        return statuses;
+        return new MemberStatuses(shardRecord.getMembership(), statuses);
     }
 
     private Stream<Map.Entry<String, Observation>> getRecentObservations() {

@@ -1,0 +1,39 @@
+# Witness membership
+
+## Problem
+
+A seal must intersect every commit quorum. Release 0.4.0 took "two of the three" to mean two of three names. A name leads to whichever process
+a node's topology file says, and a replaced witness can go on running. It then calls itself readmitted for the rest of its life. See
+[the bug](bugs/seal-of-a-replaced-witness.md).
+
+## Options
+
+All were judged by reasoning. Only the last was built.
+
+| Option | Result |
+|---|---|
+| Use only the witnesses' names in force | Misses a witness that keeps its name at a new address, and a node whose state is behind. |
+| Count a readmission only in the newest epoch | A witness can be replaced within an epoch. |
+| A store ID, which the other two witnesses learn with the appends | Fails if the west witness is cut off during the replacement: it and the old central witness then both have the old list. A copied directory also has the same ID. |
+| As before, but a new witness counts only once both others know it | Safe. But no commit is possible while one witness is down and another has restarted, which the guarantees tolerate. |
+| Register each incarnation at the coordinators | Chosen. A starting witness needs the coordinators anyway. |
+
+## The rule
+
+The coordinators' record of a shard has a **membership**: a store ID, an incarnation and a random admission ID for each witness, and a version.
+
+- A primary counts a witness's replies, and readmits it, only once the coordinators have stored a membership with that incarnation. They store it only
+  while the primary's epoch is the newest.
+- A candidate takes its epoch only with the newest membership. Both changes are a compare-and-set of one record, so it knows every process on which an earlier primary can commit.
+- In a seal, only a member counts as readmitted. A process with another store counts as empty, and so does a readmitted one that a copy of its store has replaced.
+- A witness loses its readmission when its entry changes. Otherwise a primary with an old file could return to a replaced witness, which would count before its refill.
+- Each witness stores a copy, and the newest version wins. So coordinators that have lost data do no harm while a reachable witness has the version.
+
+A first draft registered the witnesses one by one as they answered. A crash after the first registration would have left two intact witnesses that counted as empty, so a
+primary now starts with all the witnesses that it has sealed.
+
+## Costs and limits
+
+- A restarted witness counts one coordinator write later, and not while the primary reaches no coordinator quorum. A promotion with unchanged witnesses has no extra step.
+- A node whose file leads to a replaced witness needs both other witnesses for a promotion. If it becomes the primary it uses the replaced witness, and the other nodes then need both others.
+- A replaced witness that restarts, and whose successor runs on a copy of its directory, cannot be told from an old disk. It counts only in a seal of all three.

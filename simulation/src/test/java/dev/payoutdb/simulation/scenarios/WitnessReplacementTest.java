@@ -1,0 +1,223 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PeerHealth;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A replaced witness keeps running, and some nodes still reach it through an old topology file. */
+class WitnessReplacementTest extends Scenario {
+    enum Replacement {
+        NEW_NAME,
+        NEW_ADDRESS,
+        NEW_ADDRESS_WITH_COPIED_DISK
+    }
+
+    private final List<Machine> replacedWitnesses = new ArrayList<>();
+
+    @ParameterizedTest
+    @EnumSource
+    void sealsNoReplacedWitnessAfterARegionsLoss(Replacement replacement) {
+        start(2);
+        replaceAndReadmit(Site.CENTRAL, replacement, getWestNodes());
+        cutRegions();
+        String key = writeInEast();
+
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+
+        assertWestWaitsForCurrentFile(key);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void promotesNoSecondPrimaryWhileTheFirstCommitsOnTheReplacement(Replacement replacement) {
+        start(2);
+        replaceAndReadmit(Site.CENTRAL, replacement, getWestNodes());
+
+        cutRegions();
+
+        assertNoPromotion();
+        awaitReceipts(List.of(writeInEast()));
+        updateFiles();
+    }
+
+    @SeededTest
+    void sealsNoReplacedWitnessAlthoughNoReachableWitnessKnowsOfTheReplacement(long seed) {
+        start(seed);
+        network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND)
+                .and(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND)));
+        stallReplication();
+        cluster.runFor(100);
+        replaceWitness(Site.CENTRAL, Replacement.NEW_ADDRESS, getWestNodes()).start();
+        cluster.runFor(3_000);
+        String key = writeInEast();
+
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+
+        assertWestWaitsForCurrentFile(key);
+    }
+
+    @SeededTest
+    void sealsNoReplacedWitnessAfterTheCoordinatorsHaveLostTheMembership(long seed) {
+        start(seed);
+        List<Machine> coordinators = cluster.getMachines(ProcessKind.COORDINATOR);
+        List<Machine.DiskImage> disks =
+                coordinators.stream().map(Machine::copyDisk).toList();
+        replaceAndReadmit(Site.CENTRAL, Replacement.NEW_ADDRESS, getWestNodes());
+        for (int index = 0; index < coordinators.size(); index++) {
+            coordinators.get(index).restoreDisk(disks.get(index));
+        }
+        coordinators.forEach(Machine::start);
+        cutRegions();
+        String key = writeInEast();
+
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+
+        assertWestWaitsForCurrentFile(key);
+    }
+
+    @SeededTest
+    void sealsNoTwoReplacedWitnessesThatHaveRestarted(long seed) {
+        start(seed);
+        replaceAndReadmit(Site.CENTRAL, Replacement.NEW_NAME, getWestNodes());
+        replaceAndReadmit(Site.EAST, Replacement.NEW_NAME, getWestNodes());
+        replacedWitnesses.forEach(Scenario::restart);
+        runUntil("both serve", () -> replacedWitnesses.stream().allMatch(Machine::isServingWitness));
+        stallReplication();
+        network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND));
+        String key = writeInEast();
+
+        cluster.findMachines(machine ->
+                        machine.getSite() == Site.EAST && machine.getSpec().kind() == ProcessKind.NODE)
+                .forEach(Machine::crash);
+
+        assertWestWaitsForCurrentFile(key);
+    }
+
+    @SeededTest
+    void sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness(long seed) {
+        start(seed);
+        replaceAndReadmit(Site.CENTRAL, Replacement.NEW_ADDRESS, List.of(standby));
+        awaitPromotionAfter(() -> operator.switchOver(0, standby.getName()));
+        awaitReadmission();
+        long epoch = getModel().getEpoch();
+        cutRegions();
+        stallReplication();
+        String key = write(clients.createSession(Site.WEST), createRequest());
+
+        cluster.getMachines(Site.WEST).forEach(Machine::crash);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(getModel().getEpoch()).isEqualTo(epoch);
+        updateFiles();
+        cluster.healAll();
+        readPayout(key);
+    }
+
+    @SeededTest
+    void commitsOnNoWitnessBeforeTheCoordinatorsHaveRegisteredIt(long seed) {
+        start(seed);
+        PacketFilter registrations = network.dropPackets(
+                packet -> packet.envelope().getCoordinatorRequest().hasRegisterWitnesses());
+        replaceWitness(Site.CENTRAL, Replacement.NEW_ADDRESS, List.of()).start();
+        awaitMatch(registrations);
+        isolate(getWitness(Site.WEST));
+
+        assertThat(tryWriteOnce(clients.createSession(Site.EAST), createRequest()))
+                .isInstanceOf(Result.Failure.class);
+
+        registrations.remove();
+        cluster.runFor(1_000);
+        writeInEast();
+        updateFiles();
+    }
+
+    @SeededTest
+    void failsOverOnTheReplacement(long seed) {
+        start(seed);
+        replaceAndReadmit(Site.CENTRAL, Replacement.NEW_NAME, List.of());
+        cutRegions();
+        String key = writeInEast();
+
+        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::crash));
+
+        assertThat(getNewestLedger().getKeys()).contains(key);
+        updateFiles();
+    }
+
+    private List<Machine> getWestNodes() {
+        return List.of(standby, westReplica);
+    }
+
+    private Machine replaceWitness(Site site, Replacement replacement, List<Machine> staleMachines) {
+        Machine replaced = getWitness(site);
+        Machine machine = cluster.replaceWitness(
+                replaced,
+                replacement == Replacement.NEW_NAME,
+                Stream.concat(staleMachines.stream(), replacedWitnesses.stream())
+                        .toList());
+        replacedWitnesses.add(replaced);
+        if (replacement == Replacement.NEW_ADDRESS_WITH_COPIED_DISK) {
+            machine.restoreDisk(replaced.copyDisk());
+        }
+        return machine;
+    }
+
+    private void replaceAndReadmit(Site site, Replacement replacement, List<Machine> staleMachines) {
+        Machine machine = replaceWitness(site, replacement, staleMachines);
+        machine.start();
+        runUntil("the replacement serves", machine::isServingWitness);
+        cluster.runFor(3_000);
+        Machine target = cluster.getPrimary(0).equals(eastReplica) ? firstPrimary : eastReplica;
+        awaitPromotionAfter(() -> operator.switchOver(0, target.getName()));
+        awaitReadmission();
+    }
+
+    private void awaitReadmission() {
+        cluster.runFor(2_000);
+        assertThat(cluster.getPrimary(0)
+                        .getNode()
+                        .getStatus()
+                        .getPrimaryStatus()
+                        .getWitnessesList())
+                .hasSize(3)
+                .allMatch(PeerHealth::getReachable)
+                .allMatch(PeerHealth::getReadmitted);
+    }
+
+    private void cutRegions() {
+        network.dropPackets(
+                SimulatedCluster.matchPartition(cluster.getMachines(Site.EAST), cluster.getMachines(Site.WEST)));
+    }
+
+    private String writeInEast() {
+        return write(clients.createSession(Site.EAST), createRequest());
+    }
+
+    private void assertWestWaitsForCurrentFile(String key) {
+        long epoch = getModel().getEpoch();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(getModel().getEpoch()).isEqualTo(epoch);
+        assertThat(standby.listConditionCodes()).contains("candidacy_blocked");
+
+        network.removeAllFilters();
+        awaitPromotionAfter(this::updateFiles);
+
+        assertThat(getNewestLedger().getKeys()).contains(key);
+    }
+
+    private void updateFiles() {
+        cluster.getNodes(0).forEach(cluster::updateTopologyFile);
+    }
+}
