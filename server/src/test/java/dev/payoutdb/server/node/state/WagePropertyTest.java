@@ -51,6 +51,9 @@ class WagePropertyTest {
     private static final Attribution OPERATOR =
             Attribution.newBuilder().setActor("operator").setReason("test").build();
 
+    private static final List<BankResult> ARRIVAL_RESULTS =
+            List.of(BankResult.LOST, BankResult.DECLINED, BankResult.PAID, BankResult.PAID_TO_OTHER_ACCOUNT);
+
     private enum BankResult {
         LOST,
         DECLINED,
@@ -179,7 +182,7 @@ class WagePropertyTest {
                 delayedSteps.add(() -> applyOutcome(state, batchPosition, Disposition.ABANDONED));
                 return;
             }
-            BankResult result = BankResult.values()[random.nextInt(BankResult.RETURNED.ordinal())];
+            BankResult result = ARRIVAL_RESULTS.get(random.nextInt(ARRIVAL_RESULTS.size()));
             assertThat(bankResults.put(key, result)).as("seed=%d", seed).isNull();
             delayedSteps.add(() -> applyOutcome(state, batchPosition, Disposition.CLOSED));
             BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
