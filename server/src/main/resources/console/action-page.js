@@ -1,6 +1,6 @@
 // The log of operators' actions.
 
-import { getAllPages } from './api.js';
+import { getAllPages, getJson } from './api.js';
 import { createCard, createUserText, joinUserTexts } from './components.js';
 import { html } from './dom.js';
 import { createFilterForm, createSearchField } from './filter-form.js';
@@ -13,7 +13,11 @@ const ACTIONS_PER_SHARD = 2000;
 const describeAction = ({ action, state }) => capitalize(formatLabel(action)) + (state ? ` as ${state}` : '');
 
 const getSubject = (action) =>
-  action.idempotency_key ?? action.pay_run_id ?? action.ledger_id ?? action.field ?? `shard ${action.shard}`;
+  action.idempotency_key ??
+  action.pay_run_id ??
+  action.ledger_id ??
+  action.field ??
+  (action.site ? `site ${action.site}` : `shard ${action.shard}`);
 
 function describeSettlement({ withhold_keys, release_accounts }) {
   return [
@@ -25,7 +29,7 @@ function describeSettlement({ withhold_keys, release_accounts }) {
 
 function createCells(action) {
   return [
-    html('td', formatDateTime(action.recorded_at)),
+    html('td', action.recorded_at ? formatDateTime(action.recorded_at) : 'unknown'),
     html('td', action.actor),
     html('td', describeAction(action)),
     html('td.code.wrapped', createUserText(getSubject(action))),
@@ -33,18 +37,29 @@ function createCells(action) {
   ];
 }
 
+/** The coordinators keep these, so the shards' actions can be shown without them. */
+async function readDeclarations() {
+  try {
+    const { data } = await getJson('/v1/sites');
+    return { data: data.flatMap(({ site, declarations }) => declarations.map((entry) => ({ ...entry, site }))) };
+  } catch (error) {
+    return { data: [], warning: `This list leaves out the declarations of sites. ${error.message}` };
+  }
+}
+
 /** Yields the actions that contain `text` as one page, newest first. */
 async function* searchActions(text) {
   const parameters = { allow_partial: true, newest_per_shard: ACTIONS_PER_SHARD, limit: 10_000 };
-  const list = await getAllPages('/v1/operator-actions', parameters);
+  const [list, declarations] = await Promise.all([getAllPages('/v1/operator-actions', parameters), readDeclarations()]);
   const hasText = (action) =>
     [action.actor, describeAction(action), getSubject(action), action.reason].some((field) =>
       field.toLowerCase().includes(text.trim().toLowerCase()),
     );
-  const data = list.data
+  const getTime = (action) => action.recorded_at ?? '';
+  const data = [...list.data, ...declarations.data]
     .filter(hasText)
-    .sort((first, second) => second.recorded_at.localeCompare(first.recorded_at) || second.position - first.position);
-  yield { ...list, data, is_last: true };
+    .sort((first, second) => getTime(second).localeCompare(getTime(first)) || second.position - first.position);
+  yield { ...list, data, warning: declarations.warning, is_last: true };
 }
 
 export function mountActionPage(container) {

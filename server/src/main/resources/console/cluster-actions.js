@@ -1,11 +1,14 @@
 // Pauses and resumes outboxes, switches shards over, and declares sites lost. Each acts on the version that it showed.
 
-import { postJson, postToEach } from './api.js';
-import { createOperatorButton, createSelectField, openActionDialog } from './dialog.js';
+import { getAllPages, postJson, postToEach } from './api.js';
+import { createUserText } from './components.js';
+import { createCloseButton, createOperatorButton, createSelectField, openActionDialog, openDialog } from './dialog.js';
 import { html } from './dom.js';
 import { formatNoun, formatShards, sumBy } from './format.js';
+import { createLiveElement, store } from './store.js';
 
 const MAX_SWITCHOVER_LAG_MS = 10_000;
+const NEWEST_ACTION_COUNT = 2000;
 
 function postShardActions(shards, action, createBody) {
   return postToEach(
@@ -19,7 +22,10 @@ function postShardActions(shards, action, createBody) {
 
 const nameShards = (shards) => formatShards(shards.map((shard) => shard.shard));
 
-/** It includes unavailable shards, so that the operator learns which ones are not paused. */
+/**
+ * It includes unavailable shards, so that the operator learns which ones are not paused, and paused ones, so that a
+ * resume that was decided earlier fails.
+ */
 function openPauseDialog(shards) {
   openActionDialog({
     title: `Pause the outbox of ${nameShards(shards)}`,
@@ -29,11 +35,42 @@ function openPauseDialog(shards) {
   });
 }
 
-function openResumeDialog(shards) {
-  const pendingCount = sumBy(shards, (shard) => shard.pending_count);
+/** Returns the pauses of `shard` since its last resume. */
+async function readOpenPauses({ shard }) {
+  const readActions = async (parameters) =>
+    (await getAllPages('/v1/operator-actions', { shard, limit: 10_000, ...parameters })).data;
+  const isResume = ({ action }) => action === 'resume_outbox';
+  let actions = await readActions({ newest_per_shard: NEWEST_ACTION_COUNT });
+  if (actions.length === NEWEST_ACTION_COUNT && !actions.some(isResume)) actions = await readActions({});
+  return actions.slice(actions.findLastIndex(isResume) + 1).filter(({ action }) => action === 'pause_outbox');
+}
+
+function describePauses(pauses) {
+  const groups = Map.groupBy(pauses, ({ actor, reason }) => JSON.stringify([actor, reason]));
+  return [...groups.values()].map((group) => {
+    const shards = formatShards([...new Set(group.map(({ shard }) => shard))]);
+    return html('li', `${group[0].actor} paused ${shards}: `, createUserText(group[0].reason));
+  });
+}
+
+function describeRelease(shards) {
+  const pendingCount = sumBy(shards, ({ shard }) => store.shards[shard].pending_count);
+  return `This releases every pending payout to the bank: now ${formatNoun(pendingCount, 'payout')}.`;
+}
+
+/** The versions in `shards` precede the read of the pauses, so a pause that is not shown refuses the resume. */
+async function openResumeDialog(shards) {
+  const title = `Resume the outbox of ${nameShards(shards)}`;
+  const [{ value: pauses, reason: error }] = await Promise.allSettled([Promise.all(shards.map(readOpenPauses))]);
+  if (document.querySelector('dialog')) return;
+  if (error) return openDialog(title, html('p.error', error.message), html('footer', createCloseButton('Close')));
   openActionDialog({
-    title: `Resume the outbox of ${nameShards(shards)}`,
-    description: html('p', `This releases ${formatNoun(pendingCount, 'pending payout')} to the bank.`),
+    title,
+    description: [
+      html('p', 'It ends these pauses:'),
+      html('ul', describePauses(pauses.flat())),
+      createLiveElement('p', () => describeRelease(shards)),
+    ],
     submitLabel: 'Resume',
     submit: ({ reason }) =>
       postShardActions(shards, 'outbox/resume', (shard) => ({ reason, expected_version: shard.pause_version })),
@@ -73,11 +110,9 @@ function openPinDialog([shard]) {
 }
 
 /** Returns a button that opens a dialog for `shards`, or false if there are none. */
-const createShardButton = (label, shards, openDialog) =>
-  shards.length > 0 && createOperatorButton(label, () => openDialog(shards));
+const createShardButton = (label, shards, open) => shards.length > 0 && createOperatorButton(label, () => open(shards));
 
-export const createPauseButton = (label, shards) =>
-  createShardButton(label, shards.filter((shard) => !shard.outbox_paused), openPauseDialog);
+export const createPauseButton = (label, shards) => createShardButton(label, shards, openPauseDialog);
 
 export const createResumeButton = (label, shards) =>
   createShardButton(label, shards.filter((shard) => shard.outbox_paused), openResumeDialog);

@@ -29,12 +29,17 @@ export function svg(tag, attributes, ...children) {
   return populate(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 }
 
+/** A button is never reused for another action, nor an element with `data-key` for another item. */
+const getKey = (node) => node.dataset?.key ?? (node.nodeName === 'BUTTON' ? node.textContent : undefined);
+
 /** Makes `children` the content of `parent`. Unchanged nodes stay, so that a refresh keeps focus and selection. */
 export function updateChildren(parent, ...children) {
   const nodes = flattenChildren(children).map((child) => (child instanceof Node ? child : new Text(child)));
+  const keys = new Set(nodes.map(getKey)).add(undefined);
+  for (const child of [...parent.childNodes]) if (!keys.has(getKey(child))) child.remove();
   nodes.forEach((node, index) => {
     const existing = parent.childNodes[index];
-    if (!existing) parent.append(node);
+    if (!existing || getKey(existing) !== getKey(node)) parent.insertBefore(node, existing ?? null);
     else if (existing.nodeName !== node.nodeName) existing.replaceWith(node);
     else if (node instanceof Element) updateElement(existing, node);
     else if (existing.data !== node.data) existing.data = node.data;

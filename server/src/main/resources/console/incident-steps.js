@@ -84,13 +84,15 @@ function* listReviewSteps(incident) {
 function* listSignOffSteps(incident) {
   const ready = incident.ledgers.filter((ledger) => getLedgerState(ledger) === 'awaiting_sign_off');
   if (ready.length === 0) return;
-  const totals = ready.flatMap((ledger) => ledger.totals);
+  const paused = ready.map(({ shard }) => shard).filter((shard) => store.shards?.[shard].outbox_paused);
+  const totals = ready.filter(({ shard }) => !paused.includes(shard)).flatMap((ledger) => ledger.totals);
   const sendCount =
     countPayouts(totals, { state: 'pending' }) - countPayouts(totals, { status: 'unresolved', state: 'pending' });
   const shards = formatShards(ready.map((ledger) => ledger.shard));
   const text =
     `Nothing goes to the bank from ${shards} until then. Sign-off resumes the outbox` +
     `${sendCount > 0 ? `, which pays ${formatNoun(sendCount, 'payout')} of the gap proven unsent` : ''}.` +
+    (paused.length > 0 ? ` A pause still holds ${formatShards(paused)} afterwards.` : '') +
     ' Unresolved and uncertain payouts do not block it, and are not sent.';
   const action = createLedgerButton(ready, 'sign-off', 'Sign off', html('p', text));
   yield { tone: 'danger', title: `Sign off ${formatNoun(ready.length, 'ledger')} to resume paying`, text, action };
@@ -183,8 +185,15 @@ export function listSteps(incident, showEntries) {
     );
     steps.push({ tone: 'warning', title: `The outbox is paused on ${formatShards(paused)}`, text, action });
   }
+  if (store.unavailableLedgerShards.length > 0) {
+    const text = 'They may belong to this incident, and need a sign-off. Return here when every shard answers.';
+    steps.push({ tone: 'danger', title: `The ledgers of ${formatShards(store.unavailableLedgerShards)} are missing`, text });
+  }
   if (steps.length === 0 && store.health?.status !== 'ok') {
-    const text = 'This incident needs nothing more, but the cluster is not known to be healthy.';
+    const text =
+      pendingCount > 0
+        ? `${formatNoun(pendingCount, 'payout')} of the gap still wait, and the cluster is not known to be healthy.`
+        : 'This incident needs nothing more, but the cluster is not known to be healthy.';
     steps.push({ tone: 'warning', title: 'Check the cluster', text, action: createLink('#/', 'Open overview') });
   }
   const text =

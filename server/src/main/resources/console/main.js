@@ -121,7 +121,11 @@ function showSignInForm(message) {
   const input = html('input', { type: 'password', required: true, autocomplete: 'off' });
   function handleSubmit(event) {
     event.preventDefault();
-    setToken(input.value.trim());
+    const token = input.value.trim();
+    if (!/^[\w.~+/=-]+$/.test(token)) {
+      return showSignInForm('The text has characters that no token has, such as quotation marks or spaces.');
+    }
+    setToken(token);
     signIn();
   }
   main.replaceChildren(

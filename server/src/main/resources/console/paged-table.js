@@ -14,11 +14,15 @@ async function readItems(pages, itemCount, isCancelled) {
   const list = { items: [], unavailableShards: [], complete: false };
   for await (const page of pages) {
     list.items = list.items.concat(page.data);
+    list.warning ??= page.warning;
     list.unavailableShards.push(...(page.unavailable_shards ?? []));
     if (list.items.length > itemCount || isCancelled()) return { ...list, complete: page.is_last === true };
   }
   return { ...list, complete: true };
 }
+
+/** Identifies a receipt or a payout, whose rows have buttons and move as the list changes. */
+const getItemKey = (item) => (item.sequence ? `${item.shard}-${item.sequence}` : item.idempotency_key);
 
 export class PagedTable {
   element = html('div.paged');
@@ -71,10 +75,10 @@ export class PagedTable {
   }
 
   #render() {
-    const { items, unavailableShards, complete } = this.#list;
+    const { items, unavailableShards, warning, complete } = this.#list;
     const { headings, createCells, summarize } = this.#columns;
     const [start, end] = [this.#start, Math.min(this.#start + ROW_COUNT, items.length)];
-    const rows = items.slice(start, end).map((item) => html('tr', createCells(item)));
+    const rows = items.slice(start, end).map((item) => html('tr', { 'data-key': getItemKey(item) }, createCells(item)));
     const isReliable = !this.#error && unavailableShards.length === 0;
     const summary = isReliable && (complete ? summarize(items) : this.#source.getSummary?.());
     const createMoveButton = (label, enabled, newStart) =>
@@ -87,6 +91,7 @@ export class PagedTable {
         { role: 'alert' },
         this.#error && `${rows.length > 0 ? 'These rows are out of date. ' : ''}${this.#error.message}\n`,
         unavailableShards.length > 0 && `This list leaves out the unavailable ${formatShards(unavailableShards)}.`,
+        warning,
       ),
       rows.length > 0
         ? createTable(headings, rows)

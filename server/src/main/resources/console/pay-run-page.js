@@ -9,35 +9,56 @@ import {
   createTotalTile,
   createUserText,
 } from './components.js';
-import { createOperatorButton, openActionDialog } from './dialog.js';
+import { createCloseButton, createOperatorButton, openActionDialog, openDialog } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
 import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
 import { formatCount, formatNoun, formatTotals } from './format.js';
 import { countPayouts, filterTotals, STATES } from './incident-model.js';
 import { createPayoutTable } from './payout-table.js';
-import { pollWhileShown } from './store.js';
+import { createLiveElement, pollWhileShown } from './store.js';
 
 const getPath = (payRunId) => `/v1/pay-runs/${encodeURIComponent(payRunId)}`;
 
-function openCancelDialog({ pay_run_id, totals }) {
-  const describeState = (state) => formatTotals(filterTotals(totals, { state }));
+/** A payout that is pending in a cancelled run is on its way to the bank. */
+const selectUnstopped = ({ totals, cancelled }) =>
+  totals.filter(({ state }) => ['paid', 'uncertain'].includes(state) || (cancelled && state === 'pending'));
+
+const describeUnstopped = (run) =>
+  `too late for ${formatTotals(selectUnstopped(run))}, which the bank has paid or may still pay.`;
+
+const CORRECTION_ADVICE = 'A corrected file pays them twice, unless it leaves out each one that is not cancelled.';
+
+function openCancellationResult(run) {
+  openDialog(
+    'Not every payout was stopped',
+    html('p', `Cancelled: ${formatTotals(filterTotals(run.totals, { state: 'cancelled' }))}.`),
+    html('p.error', `It was ${describeUnstopped(run)} ${CORRECTION_ADVICE}`),
+    html('footer', createCloseButton('Close')),
+  );
+}
+
+/** `getRun()` returns the run as it was last polled, or nothing after a failed poll. */
+function openCancelDialog(payRunId, getRun) {
+  const describeEffect = (run) =>
+    `This is final. It stops the unsent ones among ${formatTotals(filterTotals(run.totals, { state: 'pending' }))}, ` +
+    `and every payout that is submitted to this run later. It is already ${describeUnstopped(run)}`;
   openActionDialog({
     title: 'Cancel pay run',
     description: [
-      html('strong', createUserText(pay_run_id)),
-      html(
-        'p',
-        `This is final. It stops the unsent ones among ${describeState('pending')}, and every payout that is ` +
-          `submitted to this run later. It is too late for ${describeState('paid')}, which are paid.`,
-      ),
+      html('strong', createUserText(payRunId)),
+      createLiveElement('p', () => (getRun() ? describeEffect(getRun()) : "The run's payouts cannot be counted now.")),
     ],
     submitLabel: 'Stop its payouts',
-    submit: ({ reason }) => postJson(`${getPath(pay_run_id)}/cancel`, { reason }),
+    async submit({ reason }) {
+      const run = await postJson(`${getPath(payRunId)}/cancel`, { reason });
+      if (selectUnstopped(run).length > 0) openCancellationResult(run);
+    },
   });
 }
 
-function* listNotices({ cancellation, cancelled, missing_count, conflict_count, replaced_elsewhere_count }) {
+function* listNotices(run) {
+  const { cancellation, cancelled, missing_count, conflict_count, replaced_elsewhere_count } = run;
   if (cancellation) {
     const title = cancelled ? 'The run is cancelled' : 'The cancellation has not reached every shard. Cancel again.';
     yield {
@@ -45,6 +66,9 @@ function* listNotices({ cancellation, cancelled, missing_count, conflict_count, 
       title,
       text: [`${cancellation.actor}: `, createUserText(cancellation.reason)],
     };
+  }
+  if (cancelled && selectUnstopped(run).length > 0) {
+    yield { tone: 'danger', title: `The cancellation was ${describeUnstopped(run)}`, text: CORRECTION_ADVICE };
   }
   if (missing_count > 0) {
     const title = `The file has at least ${formatNoun(missing_count, 'row')} without a payout`;
@@ -61,7 +85,7 @@ function* listNotices({ cancellation, cancelled, missing_count, conflict_count, 
   }
 }
 
-function createSummary(run) {
+function createSummary(run, getRun) {
   const selectOwed = (...states) => run.owed.filter((total) => states.includes(total.state));
   return [
     html(
@@ -69,7 +93,7 @@ function createSummary(run) {
       html('h1', 'Pay run ', createUserText(run.pay_run_id)),
       createBadge(run.fully_paid ? 'fully_paid' : 'not_fully_paid'),
       html('span.muted', `${formatNoun(run.payout_count, 'payout')}, ${formatCount(run.withdrawn_count)} withdrawn`),
-      !run.cancelled && createOperatorButton('Cancel pay run', () => openCancelDialog(run)),
+      !run.cancelled && createOperatorButton('Cancel pay run', () => openCancelDialog(run.pay_run_id, getRun)),
     ),
     html(
       'div.tiles',
@@ -111,7 +135,7 @@ export function mountPayRunPage(container) {
       (result, error) => {
         run = result;
         payoutCard.hidden = !run;
-        updateChildren(content, run ? createSummary(run) : html('p.error', error.message));
+        updateChildren(content, run ? createSummary(run, () => run) : html('p.error', error.message));
       },
     );
     table.show({

@@ -1,6 +1,7 @@
 // The polled state of the cluster, which every page renders.
 
 import { getAllPages, getJson } from './api.js';
+import { html, updateChildren } from './dom.js';
 import { groupIncidents } from './incident-model.js';
 
 const POLL_INTERVAL_MS = 1000;
@@ -83,4 +84,11 @@ export async function pollWhileShown(element, load, onResult) {
   if (!element.isConnected) return;
   setTimeout(() => pollWhileShown(element, load, onResult), POLL_INTERVAL_MS);
   onResult(result.value, result.reason);
+}
+
+/** Creates an element for a dialog, whose content `createContent()` renews while it is shown. */
+export function createLiveElement(selector, createContent) {
+  const element = html(selector, createContent());
+  pollWhileShown(element, createContent, (content) => updateChildren(element, content));
+  return element;
 }

@@ -1,5 +1,7 @@
 package dev.payoutdb.cli.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Comparators;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -10,9 +12,13 @@ import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.OperatorAction;
 import dev.payoutdb.client.model.Shard;
+import dev.payoutdb.client.model.Site;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -68,22 +74,60 @@ public final class ActionsCommand extends OperatorCommand {
         List<OperatorAction> actions = selectNewest(
                         Stream.concat(promotions, shardActions.stream().flatMap(List::stream)))
                 .reversed();
-        if (json) {
-            terminal.printJson(Map.of("actions", actions, "unavailable_shards", missing.getShards()));
-            return missing.reportShards(terminal, "actions", ExitCodes.OK);
+        List<Site> sites = List.of();
+        int exitCode = ExitCodes.OK;
+        try {
+            sites = shard == null ? operator.listSites() : sites;
+        } catch (PayoutdbException e) {
+            terminal.printNote("warning: The declarations of sites are missing. " + e.getMessage());
+            exitCode = ExitCodes.UNAVAILABLE;
         }
-        Table table = new Table("TIME", ">SHARD", "ACTION", "TARGET", "BY", "REASON");
+        if (json) {
+            terminal.printJson(Map.of("actions", actions, "sites", sites, "unavailable_shards", missing.getShards()));
+        } else {
+            terminal.printTable(createTable(actions, sites));
+        }
+        return missing.reportShards(terminal, "actions", exitCode);
+    }
+
+    /** A declaration of a site has no shard, and one from before release 0.3.0 has no time. */
+    private record Row(
+            @Nullable Instant time,
+            @Nullable Integer shard,
+            String action,
+            @Nullable String target,
+            String actor,
+            String reason) {}
+
+    private Table createTable(List<OperatorAction> actions, List<Site> sites) {
+        List<Row> rows = new ArrayList<>();
+        for (Site site : sites) {
+            for (Site.Declaration entry : site.declarations().reversed()) {
+                rows.add(new Row(
+                        entry.recordedAt(),
+                        null,
+                        entry.action(),
+                        "site " + site.site(),
+                        entry.actor(),
+                        entry.reason()));
+            }
+        }
         for (OperatorAction action : actions) {
-            table.addRow(
-                    Text.formatTime(action.recordedAt()),
+            rows.add(new Row(
+                    action.recordedAt(),
                     action.shard(),
                     action.action(),
                     describeTarget(action),
                     action.actor(),
-                    action.reason());
+                    action.reason()));
         }
-        terminal.printTable(table);
-        return missing.reportShards(terminal, "actions", ExitCodes.OK);
+        rows.sort(Comparator.comparing(row -> requireNonNullElse(row.time(), Instant.EPOCH)));
+        Table table = new Table("TIME", ">SHARD", "ACTION", "TARGET", "BY", "REASON");
+        for (Row row : rows.subList(Math.max(0, rows.size() - limit), rows.size())) {
+            table.addRow(
+                    Text.formatTime(row.time()), row.shard(), row.action(), row.target(), row.actor(), row.reason());
+        }
+        return table;
     }
 
     private static @Nullable String describeTarget(OperatorAction action) {

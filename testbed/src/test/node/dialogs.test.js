@@ -1,0 +1,125 @@
+// What the console's dialogs and lists say while others change the cluster that ConsoleDialogsIT.java runs.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { defects, dialog, getButton, page, signIn, submitDialog } from './browser.js';
+
+const { PAYOUTDB_URL, OPERATOR_TOKEN } = process.env;
+
+async function send(path, body) {
+  const response = await fetch(PAYOUTDB_URL + path, {
+    method: body ? 'POST' : 'GET',
+    headers: { Authorization: `Bearer ${OPERATOR_TOKEN}` },
+    body: body && JSON.stringify(body),
+  });
+  assert.ok(response.ok, `${path}: ${response.status}`);
+  return response.json();
+}
+
+async function submitPayout(key, fields = {}) {
+  const destination = { routing_number: '011000015', account_number: '123456', holder_name: 'Zoë Example' };
+  const payout = { idempotency_key: key, account_id: 'worker', amount_minor: 100, currency: 'USD', destination };
+  await send('/v1/payouts', { ...payout, ...fields });
+}
+
+async function openPage(path) {
+  await page.keyboard.press('Escape');
+  await page.goto(`${PAYOUTDB_URL}/console#/${path}`);
+}
+
+/** The second reply is to a request that began after this call, and the third request follows its rendering. */
+async function waitForPolls(pattern) {
+  for (let poll = 0; poll < 3; poll++) await page.waitForResponse(pattern);
+}
+
+test('says that a token has stray characters', async () => {
+  await openPage('');
+  await signIn(`“${OPERATOR_TOKEN}”`);
+  await page.getByText('quotation marks').waitFor();
+});
+
+test('signs in', async () => {
+  await signIn(OPERATOR_TOKEN);
+  await getButton('Pause all').waitFor();
+});
+
+test('shows a second pause, and the present count, before it resumes', async () => {
+  await getButton('Pause all').click();
+  await submitDialog('Pause');
+  await send('/v1/shards/0/outbox/pause', { reason: 'Suspected fraud' });
+  await waitForPolls('**/v1/health');
+
+  await getButton('Resume all').click();
+  await dialog.getByText('Suspected fraud').waitFor();
+  await dialog.getByText('Bank case 4711').waitFor();
+  await submitPayout('held-0');
+  await dialog.getByText('now 1 payout').waitFor();
+});
+
+test('pauses a paused shard again, so that an open dialog cannot undo it', async () => {
+  await openPage('');
+  const before = await send('/v1/shards');
+  await getButton('Pause all').click();
+  await submitDialog('Pause');
+  await dialog.waitFor({ state: 'detached' });
+  const after = await send('/v1/shards');
+  for (const shard of [0, 1]) assert.ok(after.data[shard].pause_version > before.data[shard].pause_version);
+});
+
+test('keeps the focus on one payout when the list changes', async () => {
+  await submitPayout('held-1');
+  await openPage('search?search=worker');
+  const getRow = (key) => page.locator('tbody tr', { hasText: key });
+  await getButton('Stop', getRow('held-1')).focus();
+  await submitPayout('held-2');
+  await getRow('held-2').waitFor();
+  assert.match(await page.evaluate(() => document.activeElement.closest('tr').textContent), /held-1/);
+});
+
+test("reports for which payouts a run's cancellation was too late", async () => {
+  await openPage('pay-runs?search=uncertain-run');
+  await getButton('Cancel pay run').click();
+  await dialog.getByText('too late for 3 payouts').waitFor();
+  await page.keyboard.press('Escape');
+
+  await submitPayout('late', { pay_run_id: 'late-run' });
+  await openPage('pay-runs?search=late-run');
+  await getButton('Cancel pay run').click();
+  await dialog.getByText('too late for 0 payouts').waitFor();
+  for (const { shard, pause_version } of (await send('/v1/shards')).data) {
+    await send(`/v1/shards/${shard}/outbox/resume`, { reason: 'Cleared', expected_version: pause_version });
+  }
+  await dialog.getByText('too late for 1 payout').waitFor();
+  await submitDialog('Stop its payouts');
+  await dialog.getByText('Cancelled: 0 payouts').waitFor();
+  await dialog.getByText('too late for 1 payout (1.00 USD)').waitFor();
+  await getButton('Close', dialog).click();
+  await page.locator('.notice.danger', { hasText: 'too late for 1 payout' }).waitFor();
+});
+
+test('lists the declarations of sites', async () => {
+  const { version } = await send('/v1/sites/central/declare-lost', { reason: 'Flooded basement' });
+  await send('/v1/sites/central/declare-restored', { reason: 'Dry again', expected_version: version });
+  await openPage('actions');
+  await page.locator('tr', { hasText: 'Flooded basement' }).getByText('site central').waitFor();
+  await page.locator('tr', { hasText: 'Dry again' }).getByText('Declare restored').waitFor();
+});
+
+test("promises no payment that a pause prevents, and no end while a shard's ledger is missing", async () => {
+  const { epoch } = await send('/v1/shards/0');
+  const { ledger_id } = await send('/v1/shards/0/failover', { reason: 'Drill', expected_epoch: epoch });
+  await send('/v1/shards/0/outbox/pause', { reason: 'Review' });
+  await openPage(`incidents/${ledger_id}`);
+  await page.getByText('The outbox is paused on shard 0').waitFor();
+  await getButton('Sign off').click();
+  await dialog.getByText('A pause still holds shard 0 afterwards').waitFor();
+
+  await page.route('**/v1/gap-ledgers?*', async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), unavailable_shards: [1] } });
+  });
+  await submitDialog('Sign off');
+  await page.locator('.notice', { hasText: 'The ledgers of shard 1 are missing' }).waitFor();
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
+test('had no script error, policy violation or outside request', () => assert.deepEqual(defects, []));
