@@ -51,6 +51,7 @@ final class BatchSender {
      * @param answerCount the sender's count when the request was sent
      * @param unwrittenCount its {@code consecutiveUnwrittenCount} at that time
      * @param history the earlier rejections of its payouts
+     * @param sentAtMs no byte of it was written before this monotonic time
      */
     private record Request(
             List<Batch> members,
@@ -58,7 +59,8 @@ final class BatchSender {
             long byteCount,
             long answerCount,
             int unwrittenCount,
-            RejectedPayouts.History history) {}
+            RejectedPayouts.History history,
+            long sentAtMs) {}
 
     private final Environment environment;
     private final BankProvider provider;
@@ -83,6 +85,7 @@ final class BatchSender {
     private long unsettledByteCount;
     private int consecutiveUnwrittenCount;
     private String lastAnsweredKey = "";
+    private long lastAnsweredSentAtMs;
     private long answerCount;
     private long lastAnswerAtMs;
 
@@ -108,6 +111,7 @@ final class BatchSender {
     }
 
     void enqueue(Batch batch) {
+        rejectedPayouts.reactivateEntries(batch, environment.loop().monotonicMillis());
         queue.addLast(batch);
         queuedPayoutCount += batch.getPayoutCount();
         queuedByteCount += batch.getByteCount();
@@ -128,6 +132,10 @@ final class BatchSender {
 
     String getLastAnsweredKey() {
         return lastAnsweredKey;
+    }
+
+    long getLastAnsweredSentAtMs() {
+        return lastAnsweredSentAtMs;
     }
 
     /** Returns whether a request is overdue, and none has been answered since it was sent. */
@@ -261,7 +269,8 @@ final class BatchSender {
                 byteCount,
                 answerCount,
                 consecutiveUnwrittenCount,
-                rejectedPayouts.removePayouts(bodies));
+                rejectedPayouts.removePayouts(bodies),
+                nowMs);
         WriteGrants.Gate gate = grants.openGate(members);
         provider.submit(bodies, nowNanos + timeoutNanos, gate, result -> {
             sendTimesMs.removeFirstOccurrence(nowMs);
@@ -282,6 +291,7 @@ final class BatchSender {
                     lastAnswerAtMs = environment.loop().monotonicMillis();
                     breaker.recordAnswer(request.admission());
                     lastAnsweredKey = receipts.getLast().getIdempotencyKey();
+                    lastAnsweredSentAtMs = request.sentAtMs();
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
                 }
@@ -338,6 +348,8 @@ final class BatchSender {
         Refusal refusal = Refusal.newBuilder()
                 .setLookupDelayMs(getLookupDelayMs(request))
                 .setControlKey(lastAnsweredKey)
+                .setControlKeySentAtMs(lastAnsweredSentAtMs)
+                .setRefusedAtMs(environment.loop().monotonicMillis())
                 .build();
         for (Batch batch : request.members()) {
             countPayouts("abandoned_" + reason, batch.getPayoutCount());

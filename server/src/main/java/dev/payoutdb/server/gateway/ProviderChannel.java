@@ -102,6 +102,7 @@ final class ProviderChannel {
                         .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
                         .setSaturated(saturation.isSaturated())
                         .setControlKey(sender.getLastAnsweredKey())
+                        .setControlKeySentAtMs(sender.getLastAnsweredSentAtMs())
                         .setFalseRefusalVersion(falseRefusalVersion)
                         .build());
         sendRequests(nowMs);

@@ -21,8 +21,11 @@ final class RejectedPayouts {
 
     private static final int SPLIT_FACTOR = 10;
     private static final int MAX_ENTRIES = 100_000;
-    /** A payout that is not pulled again for this long was sent by another gateway, or is paused or cancelled. */
+    /** A payout that is not pulled again for this long no longer limits its shard's pulls. */
     private static final long RETENTION_MS = 10_000;
+
+    /** Until then it may still await the bank's receipt lag. Later it was sent by another gateway, or is cancelled. */
+    private static final long INACTIVE_RETENTION_MS = 86_400_000;
 
     /**
      * What a payout's earlier rejections showed.
@@ -38,6 +41,8 @@ final class RejectedPayouts {
 
     /** By the hash of the body, oldest first. */
     private final SequencedMap<HashCode, Entry> entries = new LinkedHashMap<>();
+    /** The entries after {@link #RETENTION_MS}, oldest first. Without them a late payout's request would never be split. */
+    private final SequencedMap<HashCode, Entry> inactiveEntries = new LinkedHashMap<>();
     /** For each shard, the number of entries with each {@code maxBatchSize}. */
     private final Map<Integer, NavigableMap<Integer, Integer>> sizeCountsByShard = new HashMap<>();
 
@@ -48,8 +53,7 @@ final class RejectedPayouts {
                     members.size() > 1 ? batch.getPayoutCount() : Math.ceilDiv(batch.getPayoutCount(), SPLIT_FACTOR);
             Entry entry = new Entry(batch.pull().shard(), maxBatchSize, history, nowMs);
             for (ByteString body : batch.bodies()) {
-                countEntry(entry, 1);
-                countEntry(entries.putLast(hashBody(body), entry), -1);
+                addEntry(hashBody(body), entry);
             }
         }
     }
@@ -58,8 +62,31 @@ final class RejectedPayouts {
         while (!entries.isEmpty()
                 && (entries.size() > MAX_ENTRIES
                         || nowMs - entries.firstEntry().getValue().addedAtMs() > RETENTION_MS)) {
-            countEntry(entries.pollFirstEntry().getValue(), -1);
+            Map.Entry<HashCode, Entry> expired = entries.pollFirstEntry();
+            countEntry(expired.getValue(), -1);
+            inactiveEntries.putLast(expired.getKey(), expired.getValue());
         }
+        while (!inactiveEntries.isEmpty()
+                && (inactiveEntries.size() > MAX_ENTRIES
+                        || nowMs - inactiveEntries.firstEntry().getValue().addedAtMs() > INACTIVE_RETENTION_MS)) {
+            inactiveEntries.pollFirstEntry();
+        }
+    }
+
+    /** Isolates the payouts of {@code batch} that have returned after {@link #RETENTION_MS}. */
+    void reactivateEntries(Batch batch, long nowMs) {
+        for (int index = 0; index < batch.getPayoutCount() && !inactiveEntries.isEmpty(); index++) {
+            HashCode hash = hashBody(batch.bodies().get(index));
+            Entry inactive = inactiveEntries.remove(hash);
+            if (inactive != null) {
+                addEntry(hash, new Entry(inactive.shard(), inactive.maxBatchSize(), inactive.history(), nowMs));
+            }
+        }
+    }
+
+    private void addEntry(HashCode hash, Entry entry) {
+        countEntry(entry, 1);
+        countEntry(entries.putLast(hash, entry), -1);
     }
 
     /** Removes the payouts of a request that is being sent, and returns the history of a rejected one, if any. */

@@ -22,9 +22,6 @@ final class BankConnection implements BankProvider {
     private static final long MAX_QUEUE_NANOS = 2_000_000;
     private static final int MAX_LOOKUP_KEYS = 1_000;
 
-    /** Below the default {@code refusal_lookup_delay_ms}, as docs/guarantees.md requires of a bank that refuses falsely. */
-    private static final long MAX_REFUSED_VISIBILITY_DELAY_MS = 900;
-
     private final World world;
     private final SimulatedBank bank;
     private final String gatewayName;
@@ -119,8 +116,7 @@ final class BankConnection implements BankProvider {
         } else if (world.random().drawChance(faults.errorAfterAcceptanceProbability())) {
             world.trace().countPath("bank.error-after-acceptance");
             replyAfter(drawOneWayMs(), onResult, new SubmitResult.Unknown("HTTP 500"));
-        } else if (drawIfEnabled(faults.refusalAfterAcceptanceProbability())
-                && bank.showsAllReceiptsWithin(MAX_REFUSED_VISIBILITY_DELAY_MS)) {
+        } else if (drawIfEnabled(faults.refusalAfterAcceptanceProbability()) && bank.showsAllReceiptsWithinLagBound()) {
             world.trace().countPath("bank.refusal-after-acceptance");
             bank.recordFalseRefusal();
             replyAfter(

@@ -59,6 +59,9 @@ public final class SimulatedBank {
     private final Multiset<String> soleRejections = HashMultiset.create();
     private final Map<String, Arrival> returnsByKey = new HashMap<>();
     private BankFaults faults = BankFaults.NONE;
+    /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
+    private long lagBoundMs = 1_500;
+
     private boolean hasRefusedFalsely;
     private boolean rewritesNames;
     private int inFlightRequestCount;
@@ -196,8 +199,13 @@ public final class SimulatedBank {
         return payouts.stream().anyMatch(payout -> unacceptableKeys.contains(payout.getIdempotencyKey()));
     }
 
-    boolean showsAllReceiptsWithin(long delayMs) {
-        return arrivals.getLast().visibleAtMs() <= world.scheduler().getNowMs() + delayMs;
+    /** The bank refuses a request that it has processed only if it shows the receipts within {@code lagBoundMs}. */
+    public void setLagBoundMs(long lagBoundMs) {
+        this.lagBoundMs = lagBoundMs;
+    }
+
+    boolean showsAllReceiptsWithinLagBound() {
+        return arrivals.getLast().visibleAtMs() <= world.scheduler().getNowMs() + lagBoundMs;
     }
 
     public void setFaults(BankFaults faults) {

@@ -16,6 +16,8 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A refusal, and the stop on resends after a false one, outlive the gateway and the primary that saw them. */
 class RefusalTest extends Scenario {
@@ -184,6 +186,70 @@ class RefusalTest extends Scenario {
 
         assertNotBatchedAgain(writeFalselyRefusedPayout(0), 700_000);
         assertThat(countPath("outcome.closed")).isPositive();
+    }
+
+    /** The bank itself fails the test at a key's second arrival. */
+    @ParameterizedTest
+    @CsvSource({
+        "3000, false, false",
+        "3000, true, false",
+        "3000, true, true",
+        "45000, true, false",
+        "200000, false, true"
+    })
+    void paysAFalselyRefusedPayoutOnceAtALaggingBank(long lagMs, boolean hasEarlierPayout, boolean hasLaterPayouts) {
+        startWithDefaultLagBound(new ClusterConfig());
+        if (hasEarlierPayout) {
+            awaitState(writePayout(), PayoutState.PAID);
+        }
+        bank.setLagBoundMs(lagMs);
+        String key =
+                writeRefusedPayout(0, new BankFaults(0, 0, 0, 0, 0, 1, lagMs, 0, 1), "bank.refusal-after-acceptance");
+        for (int index = 0; hasLaterPayouts && index < 3; index++) {
+            awaitState(writePayout(), PayoutState.PAID);
+        }
+
+        assertNotBatchedAgain(key, lagMs + 70_000);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 32000", "1, 32000", "0, 1"})
+    void resendsOnceALaterRequestIsVisible(int laterShard, int maxInFlightPayouts) {
+        startWithDefaultLagBound(
+                new ClusterConfig().setShardCount(2).set(Setting.MAX_IN_FLIGHT_PAYOUTS, maxInFlightPayouts));
+        String key = writeThrottledPayout(0);
+        assertNotBatchedAgain(key, 20_000);
+        assertThat(firstPrimary.listConditionCodes()).contains("refusal_unverified");
+
+        write(createSession(), clients.createRequest(laterShard, laterShard));
+
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @Test
+    void resendsAfterTheLagBoundWithoutALaterRequest() {
+        startWithDefaultLagBound(new ClusterConfig());
+        String key = writeThrottledPayout(0);
+
+        assertNotBatchedAgain(key, Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue() - 1_000);
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @Test
+    void isolatesARejectedPayoutThatReturnsAfterTheLagBound() {
+        startWithDefaultLagBound(new ClusterConfig());
+        setBankConnected(false);
+        List<String> keys = writePayouts(30);
+        bank.rejectPayout(keys.getFirst());
+        setBankConnected(true);
+
+        cluster.runUntil("the payout is left to an operator", 1_500_000, () -> bank.isRefusalFinal(keys.getFirst()));
+        awaitReceipts(keys.subList(1, keys.size()));
+    }
+
+    private void startWithDefaultLagBound(ClusterConfig config) {
+        start(2, config.set(Setting.RECEIPT_LAG_BOUND_MS, Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue()));
     }
 
     private String writeThrottledPayout(int shard) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogRecord;
@@ -107,6 +108,11 @@ public final class Outbox implements StateListener {
         servePulls();
     }
 
+    @Override
+    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+        refusals.observeClosedBatch(batch, outcome);
+    }
+
     /** Lets batches share the commit of the sign-off, which the log has just before them, and that of {@code heldPayouts}. */
     public void servePullsBehindSignOff(List<UnappliedPayout> heldPayouts) {
         if (!state.getHeader().getOutboxPaused()) {
@@ -121,7 +127,7 @@ public final class Outbox implements StateListener {
     }
 
     private void appendBatches() {
-        if (queue.isEmpty() || draining || refusals.isFull()) {
+        if (queue.isEmpty() || draining) {
             return;
         }
         // A new provider may have receipts of an earlier system.
@@ -129,9 +135,14 @@ public final class Outbox implements StateListener {
             return;
         }
         Puller puller = pullers.findNextSender(providerInForce.get());
-        while (puller != null && !queue.isEmpty() && sizeLimit.takePermit(context.getMonotonicMs())) {
+        boolean isFull = refusals.isFull();
+        while (puller != null
+                && !queue.isEmpty()
+                && (!isFull || refusals.takeProbePermit())
+                && sizeLimit.takePermit(context.getMonotonicMs())) {
             Pull pull = puller.held.getFirst().request().getPull();
-            List<String> keys = queue.reserve(Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
+            List<String> keys =
+                    queue.reserve(isFull ? 1 : Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
             if (keys.isEmpty()) {
                 continueScanLater();
                 return;

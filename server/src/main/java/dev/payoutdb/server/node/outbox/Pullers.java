@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.outbox;
 
+import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +140,13 @@ final class Pullers {
                 .filter(puller -> puller.newest.getProvider().equals(provider))
                 .map(puller -> puller.newest.getControlKey())
                 .toList();
+    }
+
+    /** Returns the newest pull of the gateway incarnation of {@code batch}, if it is for the same provider. */
+    Optional<Pull> findNewestPull(OutboxBatch batch) {
+        return Optional.ofNullable(pullers.get(batch.getPull().getGatewayIncarnation()))
+                .map(puller -> puller.newest)
+                .filter(pull -> pull.getProvider().equals(batch.getProvider()));
     }
 
     private Stream<Puller> streamPulling() {

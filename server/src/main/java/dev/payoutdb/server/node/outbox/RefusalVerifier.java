@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.BatchQuery;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
@@ -17,12 +18,14 @@ import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -37,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Returns the payouts of a refused batch to the outbox once a lookup finds no receipt for them, because a provider or its
- * proxy may refuse a request that it has processed. The refusal is committed first, so any later primary and gateway can
+ * proxy may refuse a request that it has processed. {@link RefusalVisibility} decides which lookup is late enough. The refusal is committed first, so any later primary and gateway can
  * verify it.
  *
  * <p>A lookup that finds a receipt stops all such resends. That is committed too, and the gateways pass it on to the other
@@ -57,6 +60,9 @@ final class RefusalVerifier {
     /** With the delays above, lookups are tried for about ten minutes in which some gateway can reach the provider. */
     private static final int MAX_FAILED_ROUNDS = 80;
 
+    private static final long PROBE_INTERVAL_MS = 1_000;
+    private static final long MIN_REPORTED_WAIT_MS = 5_000;
+
     /** The verification of one batch. */
     private static final class Check {
         final long position;
@@ -66,13 +72,31 @@ final class RefusalVerifier {
         /** Keys that have receipts. They are fixed at the first round, or a constant lag would fail every round. */
         final Set<String> controlKeys = new TreeSet<>();
 
+        final RefusalVisibility visibility;
+
+        /** A batch after this position was written after the refusal. */
+        final long observedPosition;
+
         long dueAtMs;
         int failedRoundCount;
+        boolean hasStarted;
+        boolean closed;
 
-        Check(long position, StoredBatch stored, long dueAtMs) {
+        Check(long position, StoredBatch stored, RefusalVisibility visibility, long observedPosition, long dueAtMs) {
             this.position = position;
             this.stored = stored;
+            this.visibility = visibility;
+            this.observedPosition = observedPosition;
             this.dueAtMs = dueAtMs;
+        }
+
+        /** After a complete lookup, a further one is useful only to see the later key, or once the wait has passed. */
+        boolean isDue(long nowMs) {
+            return !closed && nowMs >= dueAtMs && (visibility.isLaterKeyUnconfirmed() || !isWaiting(nowMs));
+        }
+
+        boolean isWaiting(long nowMs) {
+            return visibility.getVisibleAtMs() != Long.MAX_VALUE && nowMs < visibility.getVisibleAtMs();
         }
     }
 
@@ -91,6 +115,7 @@ final class RefusalVerifier {
     private final Set<Long> appendedPositions = new HashSet<>();
 
     private long appendedFalseRefusalVersion;
+    private long nextProbeAtMs = Long.MIN_VALUE;
     private int failedLookupCount;
     private boolean roundRunning;
 
@@ -121,11 +146,35 @@ final class RefusalVerifier {
 
     /** Returns whether so many payouts await their lookup that no further batch may be formed. */
     boolean isFull() {
-        return !checks.isEmpty()
+        return !checks.isEmpty() && countPayouts(checks.values()) >= context.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
+    }
+
+    private static int countPayouts(Collection<Check> checks) {
+        return checks.stream()
+                .mapToInt(check -> check.stored.getBatch().getIdempotencyKeysCount())
+                .sum();
+    }
+
+    /** Returns whether a batch of one payout may be formed although {@link #isFull}. Its receipt can end the wait. */
+    boolean takeProbePermit() {
+        long nowMs = context.getMonotonicMs();
+        boolean isPermitted = nowMs >= nextProbeAtMs
+                && checks.keySet().containsAll(state.getOpenBatches().keySet())
                 && checks.values().stream()
-                                .mapToInt(check -> check.stored.getBatch().getIdempotencyKeysCount())
-                                .sum()
-                        >= context.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
+                        .anyMatch(check -> check.isWaiting(nowMs)
+                                && check.visibility.getLaterKey().isEmpty());
+        nextProbeAtMs = isPermitted ? nowMs + PROBE_INTERVAL_MS : nextProbeAtMs;
+        return isPermitted;
+    }
+
+    void observeClosedBatch(OutboxBatch batch, BatchOutcome outcome) {
+        for (Check check : checks.values()) {
+            if (outcome.getReceiptsCount() > 0
+                    && outcome.getBatchPosition() > check.observedPosition
+                    && batch.getProvider().equals(check.stored.getBatch().getProvider())) {
+                check.visibility.offerLaterKey(outcome.getReceipts(0).getIdempotencyKey());
+            }
+        }
     }
 
     /** Commits the {@code false_refusal_version} of {@code gateway} if it is higher, and sends this shard's if it is lower. */
@@ -174,6 +223,23 @@ final class RefusalVerifier {
                     "Have the bank correct that, or correct provider.not_processed_statuses. Then set refusal_trust_version to %d in the topology files."
                             .formatted(getFalseRefusalVersion() + 1));
         }
+        long nowMs = context.getMonotonicMs();
+        List<Check> waiting = checks.values().stream()
+                .filter(check -> !check.closed && check.isWaiting(nowMs))
+                .toList();
+        long remainingMs = waiting.stream()
+                .mapToLong(check -> check.visibility.getVisibleAtMs() - nowMs)
+                .max()
+                .orElse(0);
+        if (remainingMs >= MIN_REPORTED_WAIT_MS) {
+            sink.add(
+                    "refusal_unverified",
+                    Severity.WARNING,
+                    "shard " + context.shard(),
+                    "The bank refused %d payouts, and may show their receipts late. They are uncertain for up to %d s more."
+                            .formatted(countPayouts(waiting), Math.ceilDiv(remainingMs, 1_000)),
+                    "Wait, and do not resolve them. They are sent again by themselves. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
+        }
     }
 
     /** Closes the refused batches that need no lookup, and starts a round of lookups for those that are due. */
@@ -185,7 +251,17 @@ final class RefusalVerifier {
             if (stored.hasRefusal() && !checks.containsKey(position)) {
                 long delayMs = Math.max(
                         stored.getRefusal().getLookupDelayMs(), context.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS));
-                checks.put(position, new Check(position, stored, areRefusalsTrusted() ? nowMs + delayMs : nowMs));
+                checks.put(
+                        position,
+                        new Check(
+                                position,
+                                stored,
+                                new RefusalVisibility(
+                                        stored.getRefusal(),
+                                        nowMs,
+                                        context.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS)),
+                                commitLog.getEndPosition(),
+                                areRefusalsTrusted() ? nowMs + delayMs : nowMs));
             }
         });
         if (roundRunning || !state.getLedgers().isHistoryComplete()) {
@@ -193,7 +269,10 @@ final class RefusalVerifier {
         }
         Map<String, List<Check>> dueChecksByProvider = new TreeMap<>();
         for (Check check : checks.values()) {
-            if (check.dueAtMs > nowMs) {
+            pullers.findNewestPull(check.stored.getBatch())
+                    .ifPresent(pull ->
+                            check.visibility.offerGatewayKey(pull.getControlKey(), pull.getControlKeySentAtMs()));
+            if (areRefusalsTrusted() ? !check.isDue(nowMs) : check.closed) {
                 continue;
             }
             if (!areRefusalsTrusted() || precedesUnknownRange(check)) {
@@ -222,7 +301,7 @@ final class RefusalVerifier {
     }
 
     private void closeBatch(Check check) {
-        check.dueAtMs = Long.MAX_VALUE;
+        check.closed = true;
         if (!areRefusalsTrusted()) {
             sizeLimit.recordRequest(false);
         }
@@ -243,6 +322,7 @@ final class RefusalVerifier {
         private final Set<String> memberKeys = new LinkedHashSet<>();
         private final Set<String> controlKeys = new LinkedHashSet<>();
         private final Set<String> foundKeys = new HashSet<>();
+        private final long startedAtMs = context.getMonotonicMs();
 
         Round(String gateway, String provider) {
             this.gateway = gateway;
@@ -253,13 +333,15 @@ final class RefusalVerifier {
             roundRunning = true;
             for (int index = 0; index < dueChecks.size() && memberKeys.size() < MAX_ROUND_KEYS; index++) {
                 Check check = dueChecks.get(index);
-                if (check.failedRoundCount == 0) {
+                if (!check.hasStarted) {
+                    check.hasStarted = true;
                     check.controlKeys.add(check.stored.getRefusal().getControlKey());
                     check.controlKeys.addAll(pullers.listControlKeys(provider));
                     check.controlKeys.remove("");
                 }
                 members.add(check);
                 controlKeys.addAll(check.controlKeys);
+                controlKeys.addAll(check.visibility.listControlKeys());
                 memberKeys.addAll(check.stored.getBatch().getIdempotencyKeysList());
             }
             sendLookup(Iterators.partition(Sets.union(controlKeys, memberKeys).iterator(), MAX_LOOKUP_KEYS));
@@ -301,11 +383,27 @@ final class RefusalVerifier {
             }
             roundRunning = false;
             for (Check check : members) {
-                if (!areRefusalsTrusted() || (!page.getFailed() && foundKeys.containsAll(check.controlKeys))) {
+                if (!areRefusalsTrusted()) {
                     closeBatch(check);
-                } else {
+                } else if (page.getFailed()) {
                     retryCheck(check);
+                } else {
+                    evaluateLookup(check, ReceiptLag.getBoundMs(context, page));
                 }
+            }
+        }
+
+        private void evaluateLookup(Check check, long boundMs) {
+            long nowMs = context.getMonotonicMs();
+            check.visibility.recordLookup(foundKeys, boundMs, nowMs);
+            String laterKey = check.visibility.getLaterKey();
+            if (startedAtMs < check.visibility.getVisibleAtMs()) {
+                check.dueAtMs = Math.min(nowMs + check.backoff.increaseDelayMs(), check.visibility.getVisibleAtMs());
+            } else if (foundKeys.containsAll(check.controlKeys)
+                    || (!laterKey.isEmpty() && foundKeys.contains(laterKey))) {
+                closeBatch(check);
+            } else {
+                retryCheck(check);
             }
         }
 
@@ -328,7 +426,7 @@ final class RefusalVerifier {
                 LOG.warn(
                         "No lookup has verified the refusal of the batch at position={}, so its payouts stay uncertain",
                         check.position);
-                check.dueAtMs = Long.MAX_VALUE;
+                check.closed = true;
                 appendOutcome(BatchOutcome.newBuilder()
                         .setBatchPosition(check.position)
                         .setDisposition(Disposition.CLOSED));
