@@ -28,6 +28,10 @@ class InputRulesIT extends AbstractCommandTest {
         checkFutureTokens();
         checkOtherSpellingOfPaidKey();
         checkRewrittenAccountId();
+        checkRewrittenKeys();
+        checkAddedRows();
+        checkUnmappedKeyColumn();
+        checkMarkedReplacedKey();
     }
 
     private void checkRefusalLeavesKeyUnused() {
@@ -94,6 +98,68 @@ class InputRulesIT extends AbstractCommandTest {
         assertThat(runCommand(4, "pay", path.toString(), "--pay-run=july", "--wait", "--wait-timeout=0")
                         .output())
                 .contains("3 pending");
+    }
+
+    private void checkRewrittenKeys() throws IOException {
+        List<List<String>> cases = List.of(
+                List.of("2027-01-15-a", "'2027-01-15-a", "2027-02-15-a"),
+                List.of("MÄRZ-b", "MÃ„RZ-b", "MAI-b"),
+                List.of("1001", "1001.0", "2001"));
+        for (List<String> keys : cases) {
+            String cells = ",r%d,9.50,USD,011000015,123,Ann\n".formatted(cases.indexOf(keys));
+            runCommand(0, "pay", writePayroll(keys.get(0) + cells));
+            assertThat(runCommand(5, "pay", writePayroll(keys.get(1) + cells), "--pay-run=august")
+                            .errorOutput())
+                    .contains("would pay again what the key " + keys.get(0));
+            assertThat(runCommand(0, "pay", writePayroll(keys.get(2) + cells)).output())
+                    .contains("1 new");
+        }
+    }
+
+    private void checkAddedRows() throws IOException {
+        String header = HEADER.replace("idempotency_key,", "split,");
+        String paidRows =
+                ",00417,9.50,USD,011000015,5550001,Ann\n,4-11,9.50,USD,011000015,5550002,Bo Li\n,a3,9.50,USD,011000015,5550003,Cy\n";
+        String lateHire = ",a4,9.50,USD,011000015,5550004,Dee\n";
+        Path path = Files.writeString(directory.resolve("added.csv"), header + paidRows);
+        runCommand(0, "pay", path.toString(), "--pay-run=september");
+        Files.writeString(
+                path,
+                header
+                        + ",417,9.75,USD,011000015,5550009,Anne\n,46488,9.75,USD,011000015,5550002,Li Bo\nsalary,a3,9.50,USD,011000015,5550003,Cy\n"
+                        + lateHire);
+        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=september", "--add-rows")
+                        .errorOutput())
+                .contains("key september:00417 has paid", "key september:4-11 has paid", "key september:a3 has paid")
+                .doesNotContain("row 5");
+        Files.writeString(path, header + lateHire + "bonus,a3,2.00,USD,011000015,5550003,Cy\n");
+        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=september", "--add-rows")
+                        .output())
+                .contains("2 new");
+        Files.writeString(path, header + paidRows + "bonus,00417,9.50,USD,011000015,5550001,Ann\n");
+        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=september", "--add-rows")
+                        .output())
+                .contains("1 new, 3 replayed");
+    }
+
+    private void checkUnmappedKeyColumn() throws IOException {
+        Path path = Files.writeString(
+                directory.resolve("invoices.csv"),
+                HEADER.replace("idempotency_key", "Invoice") + "inv-1,u1,9.50,USD,011000015,123,Ann\n");
+        runCommand(0, "pay", path.toString(), "--column=idempotency_key=Invoice");
+        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=october").errorOutput())
+                .contains("the ignored column invoice has inv-1");
+    }
+
+    private void checkMarkedReplacedKey() throws IOException {
+        runCommand(0, "pay", writePayroll("7-m,m1,9.50,USD,011000015,123,Ann\n"));
+        runCommand(0, "cancel", "7-m", "--reason=test", "--yes");
+        Path path = Files.writeString(
+                directory.resolve("corrected.csv"),
+                "replaces," + HEADER + "'7-m,corrected,m1,9.50,USD,011000015,124,Ann\n");
+        runCommand(0, "pay", path.toString());
+        assertThat(client.openSession().findPayout("7-m").orElseThrow().replacedBy())
+                .isEqualTo("corrected");
     }
 
     private String writePayroll(String rows) throws IOException {

@@ -27,12 +27,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a CSV file as spreadsheets save it. The header is the first row that has the required columns, in any order and case,
- * and it determines the separator. Rows before it and empty rows are skipped.
+ * and it determines the separator. Empty rows and titles above the header are skipped, and a row there that may be data is refused.
  */
 public final class CsvInput implements Closeable {
     private static final String SEPARATORS = ",;\t|";
@@ -41,7 +42,11 @@ public final class CsvInput implements Closeable {
     private static final CharMatcher PADDING =
             CharMatcher.whitespace().or(CharMatcher.anyOf("\uFEFF\u200B")).precomputed();
 
-    private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
+    private static final CharMatcher CELL_DELIMITERS = CharMatcher.anyOf("\r\n\"");
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final Pattern NUMBER = Pattern.compile("([A-Z]{3} ?)?\\P{L}*\\d\\P{L}*( ?[A-Z]{3})?");
+    private static final Pattern DATE = Pattern.compile("\\d+[-/]\\d.*|\\d\\d?\\.\\d\\d?\\.\\d+");
+    private static final Pattern SEPARATOR_HINT = Pattern.compile("(?i)sep=.?");
 
     private final Path path;
     private final Charset charset;
@@ -51,7 +56,12 @@ public final class CsvInput implements Closeable {
     private final BufferedReader reader;
     private final Header header;
     private final Iterator<CsvRecord> records;
+    private final List<String> requiredColumns;
     private long rowNumber;
+    private boolean hasDataRow;
+
+    /** The first row above the header that counts as a title only because no key has a space, or 0. */
+    private long spacedTitleRowNumber;
 
     private record Header(char separator, long lineNumber, List<String> columns, List<String> missingColumns) {}
 
@@ -80,10 +90,26 @@ public final class CsvInput implements Closeable {
                                 .formatted(cells.size(), columns.size()));
             }
         }
+
+        /** Refuses a value without a header, which an unquoted separator may have shifted there. Call {@link #checkCellCount} first. */
+        public void checkUnnamedColumns() throws InvalidRowException {
+            // Only a column before the first named one, such as a data frame's index, cannot take a shifted cell.
+            boolean isAfterNamedColumn = false;
+            for (int index = 0; index < cells.size(); index++) {
+                if (!columns.get(index).isEmpty()) {
+                    isAfterNamedColumn = true;
+                } else if (isAfterNamedColumn && !PADDING.matchesAllOf(cells.get(index))) {
+                    throw new InvalidRowException(
+                            "has a value in column %d, which has no header. Put quotes around a value that contains the separator, or give the column a header."
+                                    .formatted(index + 1));
+                }
+            }
+        }
     }
 
     public CsvInput(Path path, CsvOptions options, List<String> requiredColumns) throws IOException {
         this.path = path;
+        this.requiredColumns = requiredColumns;
         this.charset = options.charset;
         ignoredColumns =
                 options.ignoredHeaders.stream().map(CsvInput::normalizeColumn).toList();
@@ -127,9 +153,9 @@ public final class CsvInput implements Closeable {
         return columnsByHeader.getOrDefault(name, columnsByHeader.containsValue(name) ? "original_" + name : name);
     }
 
-    /** Valid once {@link #readRow} has returned null. */
-    public boolean endsWithLineBreak() {
-        return LINE_BREAKS.matches(source.lastCharacter);
+    /** Returns whether a line break or a quote closes the last cell. Valid once {@link #readRow} has returned null. */
+    public boolean endsWithDelimiter() {
+        return CELL_DELIMITERS.matches(source.lastCharacter);
     }
 
     public List<String> getColumns() {
@@ -166,19 +192,23 @@ public final class CsvInput implements Closeable {
                 CsvRecord record = records.next();
                 rowNumber++;
                 checkEmbeddedRows(record);
-                if (record.getStartingLineNumber() > header.lineNumber()
-                        && !record.getFields().stream().allMatch(PADDING::matchesAllOf)) {
-                    return new Row(rowNumber, header.columns(), record.getFields());
+                if (record.getFields().stream().allMatch(PADDING::matchesAllOf)) {
+                    continue;
                 }
-                if (record.getStartingLineNumber() < header.lineNumber()
-                        && record.getFields().stream()
-                                        .filter(cell -> !cell.isBlank())
-                                        .count()
-                                >= Math.max(4, header.columns().size() - 1)) {
-                    throw createError(
-                            "row %d is above the header, but has as many values as a data row. Move or delete it."
-                                    .formatted(rowNumber));
+                Row row = new Row(rowNumber, header.columns(), record.getFields());
+                if (record.getStartingLineNumber() > header.lineNumber()) {
+                    hasDataRow = true;
+                    if (spacedTitleRowNumber > 0 && hasSpacedKey(row)) {
+                        throw createRowAboveHeaderError(spacedTitleRowNumber);
+                    }
+                    return row;
                 }
+                if (record.getStartingLineNumber() < header.lineNumber()) {
+                    checkTitle(row);
+                }
+            }
+            if (spacedTitleRowNumber > 0 && !hasDataRow) {
+                throw createRowAboveHeaderError(spacedTitleRowNumber);
             }
             return null;
         } catch (UncheckedIOException | CsvParseException error) {
@@ -187,6 +217,45 @@ public final class CsvInput implements Closeable {
                     ? createEncodingError()
                     : createError("row %d is not valid CSV: %s".formatted(rowNumber + 1, cause.getMessage()));
         }
+    }
+
+    /** Refuses a row above the header unless it is unlike a data row, as sorting a file with its header puts such rows there. */
+    private void checkTitle(Row row) {
+        List<String> filledCells = row.cells().stream()
+                .map(PADDING::trimFrom)
+                .filter(cell -> !cell.isEmpty())
+                .toList();
+        String firstCell = filledCells.getFirst();
+        if (firstCell.endsWith(":") || SEPARATOR_HINT.matcher(firstCell).matches()) {
+            return;
+        }
+        boolean mayBeData = filledCells.size() >= Math.max(4, row.columns().size() - 1);
+        if (requiredColumns.size() == 1) {
+            // A key is all that a row of such a file needs.
+            mayBeData |= !row.getCell(requiredColumns.getFirst()).isEmpty() && !hasSpacedKey(row);
+            if (spacedTitleRowNumber == 0 && hasSpacedKey(row)) {
+                spacedTitleRowNumber = row.number();
+            }
+        } else {
+            String amount = row.getCell("amount");
+            mayBeData |= filledCells.size() >= requiredColumns.size()
+                    || (filledCells.size() >= 3 && DIGITS.countIn(row.getCell("account_number")) > 0)
+                    || (filledCells.size() >= 2
+                            && NUMBER.matcher(amount).matches()
+                            && !DATE.matcher(amount).matches());
+        }
+        if (mayBeData) {
+            throw createRowAboveHeaderError(row.number());
+        }
+    }
+
+    private boolean hasSpacedKey(Row row) {
+        return CharMatcher.whitespace().matchesAnyOf(row.getCell(requiredColumns.getFirst()));
+    }
+
+    private CommandException createRowAboveHeaderError(long number) {
+        return createError("row %d is above the header, but may be a data row. Move it below the header, or delete it."
+                .formatted(number));
     }
 
     /** Two stray quotes make one valid cell of all the rows between them. Such a cell has at least one row's separators. */

@@ -39,6 +39,10 @@ final class AmountParser {
         COMMA
     }
 
+    record Amount(long minorUnits, AmountNotation.Evidence evidence) {}
+
+    private record Reading(BigDecimal majorUnits, AmountNotation.Evidence evidence) {}
+
     private final @Nullable DecimalSeparator decimalSeparator;
     private final boolean isCommaSeparated;
 
@@ -62,15 +66,20 @@ final class AmountParser {
     }
 
     long parseMinorUnits(String cell, Currency currency) throws InvalidRowException {
+        return parseAmount(cell, currency).minorUnits();
+    }
+
+    Amount parseAmount(String cell, Currency currency) throws InvalidRowException {
         if (cell.isEmpty() || cell.length() > MAX_LENGTH) {
             throw new InvalidRowException("amount must have 1 to %d characters".formatted(MAX_LENGTH));
         }
         String text = removeAffix(
                 removeAffix(SPACES.matcher(cell).replaceAll(" "), currency.getCurrencyCode()),
                 SYMBOLS.getOrDefault(currency.getCurrencyCode(), ""));
-        BigDecimal amount = selectReading(cell, text, currency);
-        BigDecimal amountMinor =
-                amount.movePointRight(currency.getDefaultFractionDigits()).stripTrailingZeros();
+        Reading reading = selectReading(cell, text, currency);
+        BigDecimal amountMinor = reading.majorUnits()
+                .movePointRight(currency.getDefaultFractionDigits())
+                .stripTrailingZeros();
         if (amountMinor.scale() > 0) {
             throw createError(
                     cell,
@@ -80,23 +89,35 @@ final class AmountParser {
         if (amountMinor.signum() == 0 || amountMinor.compareTo(MAX_AMOUNT_MINOR) > 0) {
             throw createError(cell, "must be from 1 to %s minor units".formatted(MAX_AMOUNT_MINOR));
         }
-        return amountMinor.longValueExact();
+        return new Amount(amountMinor.longValueExact(), reading.evidence());
     }
 
-    private BigDecimal selectReading(String cell, String text, Currency currency) throws InvalidRowException {
+    private Reading selectReading(String cell, String text, Currency currency) throws InvalidRowException {
         BigDecimal withPoint = decimalSeparator == DecimalSeparator.COMMA ? null : parseNumber(POINT_NOTATION, text);
         BigDecimal withComma = decimalSeparator == DecimalSeparator.POINT ? null : parseNumber(COMMA_NOTATION, text);
         if (withPoint == null) {
             if (withComma == null) {
                 throw createError(cell, describeSyntaxError(text, currency));
             }
-            return withComma;
+            return new Reading(withComma, AmountNotation.Evidence.DECIMAL_COMMA);
         }
-        // In a comma-separated file, 1.234 KWD and "1,234" JPY are the usual forms of those currencies.
-        if (withComma == null
-                || withComma.compareTo(withPoint) == 0
-                || (isCommaSeparated && withPoint.scale() == currency.getDefaultFractionDigits())) {
-            return withPoint;
+        if (withComma == null) {
+            return new Reading(withPoint, AmountNotation.Evidence.DECIMAL_POINT);
+        }
+        if (withComma.compareTo(withPoint) == 0) {
+            return new Reading(withPoint, AmountNotation.Evidence.NONE);
+        }
+        // In a comma-separated file, 1.234 KWD and "1,234" JPY are the usual forms of those currencies. Iraq's minor
+        // unit
+        // is out of use, so 750.000 IQD is more likely a grouped number.
+        if (isCommaSeparated
+                && withPoint.scale() == currency.getDefaultFractionDigits()
+                && !currency.getCurrencyCode().equals("IQD")) {
+            return new Reading(
+                    withPoint,
+                    withPoint.scale() > 0 && text.endsWith("0")
+                            ? AmountNotation.Evidence.ASSUMED_POINT_WITH_PADDING
+                            : AmountNotation.Evidence.ASSUMED_POINT);
         }
         throw createError(
                 cell,

@@ -1,60 +1,124 @@
 package dev.payoutdb.cli.pay;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Verify;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.DestinationRules;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Checks that a file is whole, from its total rows, {@code --expect-count}, {@code --expect-total} and the form of its last cell. */
+/**
+ * Checks that a file is whole and has only payouts, from its total rows, {@code --expect-count} and {@code --expect-total}. A file
+ * without a total is refused if it looks cut off, or if a row looks like a total or has a split amount.
+ */
 final class ControlTotals {
     private static final int MAX_TOTAL_ROWS = 1_000;
     private static final Pattern TOTAL_LABEL =
             Pattern.compile("(?i)((grand|control) )?(totals?|sum|summe|gesamt)( ([a-z]{3}))?:?");
+    private static final Pattern TOTAL_WORD =
+            Pattern.compile("(?i)(.*\\s)?(grand|sub)?[-_]?(totals?|summe|gesamt)([\\s:].*)?|sum");
     private static final Pattern TOTAL_OPTION =
             Pattern.compile("(?:([A-Za-z]{3})[=: ]?)?(.*?) ?([A-Za-z]{3})?", Pattern.DOTALL);
 
-    /** The columns in which a prefix of the right value would pay another amount, account or key. */
-    private static final Set<String> TRUNCATION_COLUMNS =
-            Set.of("amount", "account_number", "routing_number", "account_id", "idempotency_key");
+    /** The columns, besides the amount and the key's, in which a prefix of the right value would pay another account. */
+    private static final Set<String> TRUNCATION_COLUMNS = Set.of("account_number", "routing_number", "account_id");
+
+    /** With fewer rows, one wage is too often the sum of the others. */
+    private static final int MIN_SUMMED_ROW_COUNT = 3;
+
+    /** What the payouts of one currency have shown so far. */
+    private static final class CurrencyRows {
+        final Sum sum = new Sum();
+        long firstRowNumber;
+        long firstAmountMinor;
+        /** The first row whose amount is the sum of those before it, or 0. */
+        long sumRowNumber;
+
+        int maxDigitCount;
+        int maxDecimalPlaceCount;
+    }
 
     /** {@code currency} is empty if the source does not name one. */
     private record ExpectedTotal(String source, String currency, String amount) {}
 
     private final CsvInput input;
     private final PayrollOptions options;
-    private final String lastColumn;
+    private final List<String> keyColumns;
+    private final SplitAmounts splitAmounts;
     private final List<ExpectedTotal> totalRows = new ArrayList<>();
-    private int minEarlierLength = Integer.MAX_VALUE;
-    private int lastLength = Integer.MAX_VALUE;
+    private final Map<String, CurrencyRows> rowsByCurrency = new TreeMap<>();
+    private final int[] maxCellLengths;
+    private long lastRowNumber;
+    private CsvInput.@Nullable Row lastPayoutRow;
+    private @Nullable PayoutRequest lastPayout;
 
-    ControlTotals(CsvInput input, PayrollOptions options) {
+    ControlTotals(CsvInput input, PayrollOptions options, List<String> keyColumns) {
         this.input = input;
         this.options = options;
-        lastColumn = input.getColumns().getLast();
+        this.keyColumns = keyColumns;
+        splitAmounts = new SplitAmounts(input);
+        maxCellLengths = new int[input.getColumns().size()];
     }
 
     /** Takes the file's next row, and returns whether it is a total instead of a payout. */
     boolean addRow(CsvInput.Row row) {
+        lastRowNumber = row.number();
         if (totalRows.size() < MAX_TOTAL_ROWS && isTotalRow(row)) {
             String currency = row.getCell("currency");
             totalRows.add(new ExpectedTotal(
                     "the total in row " + row.number(), isLabel(currency) ? "" : currency, row.getCell("amount")));
             return true;
         }
-        String cell = row.getCell(lastColumn);
-        minEarlierLength = Math.min(minEarlierLength, lastLength);
-        lastLength = lastColumn.equals("amount") ? countDecimalPlaces(cell) : cell.length();
         return false;
+    }
+
+    /** Takes the file's next valid payout. */
+    void addPayout(CsvInput.Row row, PayoutRequest request) {
+        splitAmounts.addRow(row);
+        CurrencyRows rows = rowsByCurrency.computeIfAbsent(request.currency(), _ -> new CurrencyRows());
+        if (rows.firstRowNumber == 0) {
+            rows.firstRowNumber = row.number();
+            rows.firstAmountMinor = request.amountMinor();
+        }
+        boolean isFilledDown = lastPayout != null && lastPayout.destination().equals(request.destination());
+        if (rows.sumRowNumber == 0
+                && rows.sum.getCount() >= MIN_SUMMED_ROW_COUNT - (isFilledDown ? 1 : 0)
+                && rows.sum.getAmountMinor().equals(BigInteger.valueOf(request.amountMinor()))) {
+            rows.sumRowNumber = row.number();
+        }
+        rows.sum.add(request.amountMinor());
+        rows.maxDigitCount = Math.max(rows.maxDigitCount, countDigits(request));
+        rows.maxDecimalPlaceCount = Math.max(rows.maxDecimalPlaceCount, countDecimalPlaces(row.getCell("amount")));
+        for (int index = 0; index < row.cells().size(); index++) {
+            maxCellLengths[index] = Math.max(
+                    maxCellLengths[index], row.cells().get(index).strip().length());
+        }
+        lastPayoutRow = row;
+        lastPayout = request;
+    }
+
+    /** Returns whether a cell that identifies the worker of {@code row} calls it a total. */
+    static boolean hasTotalLabel(CsvInput.Row row) {
+        String holderName = row.getCell("holder_name");
+        return TOTAL_WORD.matcher(row.getCell("account_id")).matches()
+                || isLabel(row.getCell("idempotency_key"))
+                // Sum is also a surname.
+                || (isLabel(holderName) && !holderName.toLowerCase(Locale.ROOT).startsWith("sum"));
     }
 
     private static boolean isTotalRow(CsvInput.Row row) {
@@ -75,14 +139,21 @@ final class ControlTotals {
         return separatorIndex < 0 ? 0 : amount.length() - separatorIndex - 1;
     }
 
+    private static int countDigits(PayoutRequest request) {
+        return Long.toString(request.amountMinor()).length();
+    }
+
     /** Throws unless every expectation holds. {@code sums} are those of the file's payouts, by currency. */
     void verifyFile(long rowCount, Map<String, Sum> sums) {
         if (options.expectedCount != null && options.expectedCount != rowCount) {
             throw input.createError("--expect-count is %d, but the file has %d payouts. Nothing was sent."
                     .formatted(options.expectedCount, rowCount));
         }
-        totalRows.forEach(total ->
-                verifyTotal(total, new AmountParser(options.decimalSeparator, input.getSeparator() == ','), sums));
+        Set<String> unverifiedCurrencies = new TreeSet<>(sums.keySet());
+        for (ExpectedTotal total : totalRows) {
+            unverifiedCurrencies.remove(
+                    verifyTotal(total, new AmountParser(options.decimalSeparator, input.getSeparator() == ','), sums));
+        }
         Set<String> uncheckedCurrencies = new TreeSet<>(sums.keySet());
         for (String option : options.expectedTotals) {
             uncheckedCurrencies.remove(verifyTotal(parseOption(option), new AmountParser(null, true), sums));
@@ -91,16 +162,67 @@ final class ControlTotals {
             throw input.createError("no --expect-total covers the payouts in %s. Nothing was sent."
                     .formatted(String.join(", ", uncheckedCurrencies)));
         }
-        if (options.expectedTotals.isEmpty()
-                && totalRows.isEmpty()
-                && rowCount > 1
-                && !input.endsWithLineBreak()
-                && TRUNCATION_COLUMNS.contains(lastColumn)
-                && lastLength < minEarlierLength) {
-            throw input.createError(
-                    "the file may be truncated: it ends without a line break, and its last %s has fewer digits than every other. If it is whole, end it with a line break, or pass --expect-total. Nothing was sent."
-                            .formatted(lastColumn));
+        if (options.expectedTotals.isEmpty()) {
+            if (!unverifiedCurrencies.isEmpty()) {
+                splitAmounts.verifyFile();
+            }
+            if (options.expectedCount == null) {
+                unverifiedCurrencies.forEach(this::checkForUnlabelledTotal);
+            }
+            checkLastCell(unverifiedCurrencies);
         }
+    }
+
+    private void checkForUnlabelledTotal(String currency) {
+        CurrencyRows rows = requireNonNull(rowsByCurrency.get(currency));
+        boolean isFirstRowSum = rows.sum.getCount() > MIN_SUMMED_ROW_COUNT
+                && rows.sum.getAmountMinor().equals(BigInteger.valueOf(2 * rows.firstAmountMinor));
+        if (isFirstRowSum || rows.sumRowNumber > 0) {
+            throw input.createError(
+                    "row %d may be a total: its amount is the sum of the %s payouts %s it. Delete the row, or if it is a wage, pass --expect-count or --expect-total. Nothing was sent."
+                            .formatted(
+                                    isFirstRowSum ? rows.firstRowNumber : rows.sumRowNumber,
+                                    currency,
+                                    isFirstRowSum ? "after" : "before"));
+        }
+    }
+
+    /** A file that was cut inside its last cell ends without a line break, but so do many whole files. */
+    private void checkLastCell(Set<String> unverifiedCurrencies) {
+        CsvInput.Row row = requireNonNull(lastPayoutRow);
+        PayoutRequest request = requireNonNull(lastPayout);
+        if (input.endsWithDelimiter() || row.number() != lastRowNumber) {
+            return;
+        }
+        int index = row.cells().size() - 1;
+        String column = row.columns().get(index);
+        String cell = row.getCell(column);
+        boolean mayBeCut;
+        if (column.equals("amount")) {
+            mayBeCut = unverifiedCurrencies.contains(request.currency()) && mayBeCutAmount(cell, request);
+        } else {
+            mayBeCut = (TRUNCATION_COLUMNS.contains(column) || keyColumns.contains(column))
+                    && cell.length() < maxCellLengths[index]
+                    && !(column.equals("account_number") && DestinationRules.hasIbanPrefix(cell));
+        }
+        if (mayBeCut) {
+            throw input.createError(
+                    "the file may be truncated: it ends without a line break, and the %s in row %d may lack its last characters. If it is whole, end it with a line break, or pass --expect-total. Nothing was sent."
+                            .formatted(column, row.number()));
+        }
+    }
+
+    private boolean mayBeCutAmount(String cell, PayoutRequest request) {
+        CurrencyRows rows = requireNonNull(rowsByCurrency.get(request.currency()));
+        int decimalPlaceCount = countDecimalPlaces(cell);
+        int fractionDigitCount = Currency.getInstance(request.currency()).getDefaultFractionDigits();
+        if (!Character.isDigit(cell.charAt(cell.length() - 1))
+                || (fractionDigitCount > 0 && decimalPlaceCount >= fractionDigitCount)) {
+            return false;
+        }
+        return rows.sum.getCount() == 1
+                || decimalPlaceCount < rows.maxDecimalPlaceCount
+                || countDigits(request) < rows.maxDigitCount;
     }
 
     private static ExpectedTotal parseOption(String option) {

@@ -1,157 +1,302 @@
 package dev.payoutdb.cli.pay;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Strings;
 import dev.payoutdb.cli.support.PayoutLookup;
-import dev.payoutdb.cli.support.SpillFile;
+import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.Outcome;
+import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.core.payout.PayRunKeys;
-import java.io.Closeable;
-import java.io.DataInput;
-import java.io.DataOutput;
 import java.io.IOException;
-import java.text.Normalizer;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checks of a file that need the stored payouts. A row that may not create a payout is valid only if it has one. And a row is
- * invalid if it was paid under another spelling of its key, which matters where no manifest lists the earlier file's keys.
+ * The checks of a row that need the stored payouts. A row that may not create a payout is valid only if it has one. And a new row is
+ * invalid if its worker was paid under another spelling of its key, which matters where no manifest lists the earlier file's keys.
+ * No row is submitted before it has passed. It is thread-safe once all rows are added.
  */
-final class EarlierPayments implements Closeable {
-    /** One match refuses the whole file, so a sample is enough. */
-    private static final int MAX_ALTERNATIVE_KEYS = 10_000;
+final class EarlierPayments {
+    /** A change to plain or derived keys affects a whole column, and one match refuses the file, so a sample of them is enough. */
+    private static final int SAMPLE_ROW_COUNT = 1_000;
 
-    private static final int MAX_PADDED_LENGTH = 12;
-    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    /** An account's newest payouts that are compared with its rows, besides two for each row. */
+    private static final int HISTORY_LENGTH = 24;
 
-    private final SpillFile<RowProblems.RowProblem> replayOnlyRows = new SpillFile<>(new ProblemCodec());
-    private final Map<String, PayrollRow> rowsByAlternativeKey = new LinkedHashMap<>();
+    private static final int BATCH_SIZE = 1_000;
+    private static final int CONCURRENCY = 32;
+    private static final String INVALID_ROW_CODE = "invalid_row";
 
-    EarlierPayments() throws IOException {}
-
-    void addRow(PayrollRow row, @Nullable String payRun, @Nullable String creationRefusal) {
-        String key = row.request().idempotencyKey();
-        if (creationRefusal != null) {
-            replayOnlyRows.append(new RowProblems.RowProblem(row.rowNumber(), key, "invalid", creationRefusal));
-        } else if (rowsByAlternativeKey.size() < MAX_ALTERNATIVE_KEYS) {
-            listSpellings(row.request(), payRun).stream()
-                    .filter(spelling -> !spelling.equals(key))
-                    .forEach(spelling -> rowsByAlternativeKey.put(spelling, row));
+    private record StoredPayout(Payout payout, IdentifierSpelling key) {
+        StoredPayout(Payout payout) {
+            this(payout, new IdentifierSpelling(payout.idempotencyKey()));
         }
     }
 
-    private static List<String> listSpellings(PayoutRequest request, @Nullable String payRun) {
-        String key = request.idempotencyKey();
-        List<String> spellings = new ArrayList<>();
-        if (DIGITS.matchesAllOf(key)) {
-            String number = CharMatcher.is('0').trimLeadingFrom(key);
-            for (int length = 1; length <= MAX_PADDED_LENGTH; length++) {
-                spellings.add(Strings.padStart(number, length, '0'));
+    private final @Nullable String payRun;
+    private final boolean derivesKeys;
+
+    /** The cells of each sampled row that {@code pay} does not read, by column. */
+    private final Map<Long, Map<String, String>> sampledRows = new HashMap<>();
+
+    private final BitSet uncheckedRowNumbers = new BitSet();
+
+    EarlierPayments(@Nullable String payRun, boolean derivesKeys) {
+        this.payRun = payRun;
+        this.derivesKeys = derivesKeys;
+    }
+
+    void addRow(PayrollRow row, Supplier<Map<String, String>> ignoredCells) {
+        if (sampledRows.size() < SAMPLE_ROW_COUNT) {
+            sampledRows.put(row.rowNumber(), derivesKeys ? ignoredCells.get() : Map.of());
+        }
+        if (row.creationRefusal() != null
+                || needsHistory(row)
+                || !listAlternativeKeys(row).isEmpty()) {
+            uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
+        }
+    }
+
+    /** A replacement needs no comparison, because a shard accepts only one, and only for a failed payout. */
+    private boolean needsHistory(PayrollRow row) {
+        return row.request().replaces() == null
+                && (sampledRows.containsKey(row.rowNumber())
+                        || (!derivesKeys
+                                && !IdentifierSpelling.isPlain(row.request().idempotencyKey())));
+    }
+
+    /** Returns the keys that the account's history cannot cover, because the account ID may be rewritten too or it is not read. */
+    private Set<String> listAlternativeKeys(PayrollRow row) {
+        String key = row.request().idempotencyKey();
+        if (derivesKeys || row.request().replaces() != null) {
+            return Set.of();
+        }
+        if (IdentifierSpelling.isPlain(key)) {
+            return needsHistory(row) || Character.isLetter(key.charAt(0)) ? Set.of() : Set.of("'" + key);
+        }
+        return IdentifierSpelling.isPlain(row.request().accountId())
+                ? Set.of()
+                : IdentifierSpelling.listAlternatives(key);
+    }
+
+    /**
+     * Adds the invalid rows to {@code problems}. Without a {@code client}, it assumes that no payout is stored. A row whose shard does
+     * not answer stays unchecked, so that it holds back no other shard's rows.
+     */
+    void checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems)
+            throws IOException, InterruptedException {
+        payroll.rewindRows();
+        for (List<PayrollRow> rows = payroll.readRows(BATCH_SIZE);
+                !rows.isEmpty();
+                rows = payroll.readRows(BATCH_SIZE)) {
+            Map<Long, Problem> errors = client == null ? Map.of() : checkRows(client, rows);
+            if (client != null && errors.values().stream().anyMatch(Problem::isUnanswered)) {
+                // The client now prefers another router.
+                errors = checkRows(client, rows);
+                if (errors.values().stream().anyMatch(Problem::isUnanswered)) {
+                    return;
+                }
+            }
+            for (PayrollRow row : rows) {
+                Problem error = errors.get(row.rowNumber());
+                String cause = client == null
+                        ? row.creationRefusal()
+                        : error != null && error.code().equals(INVALID_ROW_CODE) ? error.detail() : null;
+                if (cause != null) {
+                    problems.add(new RowProblems.RowProblem(
+                            row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
+                }
             }
         }
-        String runPrefix = payRun == null ? "" : PayRunKeys.deriveKey(payRun, "", "");
-        if (payRun != null && !key.startsWith(runPrefix)) {
-            spellings.add(PayRunKeys.deriveKey(payRun, request.accountId(), ""));
-        } else {
-            // The locale decodes the ID, and --encoding the rest.
-            listDecodings(runPrefix).forEach(prefix -> spellings.add(prefix + key.substring(runPrefix.length())));
-        }
-        spellings.addAll(listDecodings(key));
-        return spellings;
     }
 
-    private static List<String> listDecodings(String text) {
-        return CharMatcher.ascii().matchesAllOf(text)
-                ? List.of()
-                : List.of(
-                        Normalizer.normalize(text, Normalizer.Form.NFD),
-                        new String(text.getBytes(UTF_8), US_ASCII),
-                        new String(text.getBytes(UTF_8), ISO_8859_1),
-                        new String(text.getBytes(ISO_8859_1), UTF_8));
-    }
-
-    /** Adds the invalid rows to {@code problems}. Without a {@code client}, it assumes that no payout is stored. */
-    void checkRows(@Nullable PayoutdbClient client, RowProblems problems) throws IOException {
-        for (List<RowProblems.RowProblem> rows = replayOnlyRows.readNext(MAX_ALTERNATIVE_KEYS);
-                !rows.isEmpty();
-                rows = replayOnlyRows.readNext(MAX_ALTERNATIVE_KEYS)) {
-            Map<String, Payout> stored = client == null
-                    ? Map.of()
-                    : PayoutLookup.findPayouts(
-                            client,
-                            rows.stream()
-                                    .map(RowProblems.RowProblem::idempotencyKey)
-                                    .toList());
-            rows.stream()
-                    .filter(row -> !stored.containsKey(row.idempotencyKey()))
-                    .forEach(problems::add);
-        }
-        if (client != null) {
-            findOtherSpellings(client, problems);
-        }
-    }
-
-    private void findOtherSpellings(PayoutdbClient client, RowProblems problems) {
-        Map<PayrollRow, String> earlierKeys = new LinkedHashMap<>();
-        PayoutLookup.findPayouts(client, List.copyOf(rowsByAlternativeKey.keySet()))
-                .forEach((key, payout) -> {
-                    PayrollRow row = rowsByAlternativeKey.get(key);
-                    if (row != null && hasSamePayee(row.request(), payout)) {
-                        earlierKeys.put(row, key);
-                    }
-                });
-        Map<String, Payout> stored = PayoutLookup.findPayouts(
+    /** Checks those {@code rows} that have not passed yet. Returns, by row number, why a row is invalid or could not be checked. */
+    Map<Long, Problem> checkRows(PayoutdbClient client, List<PayrollRow> rows)
+            throws IOException, InterruptedException {
+        Map<Long, Problem> errors = new ConcurrentHashMap<>();
+        List<PayrollRow> uncheckedRows = selectUncheckedRows(rows);
+        List<Result> results = PayoutLookup.lookUpPayouts(
                 client,
-                earlierKeys.keySet().stream()
+                uncheckedRows.stream()
                         .map(row -> row.request().idempotencyKey())
                         .toList());
-        earlierKeys.forEach((row, earlierKey) -> {
-            String key = row.request().idempotencyKey();
-            if (!stored.containsKey(key)) {
-                problems.add(new RowProblems.RowProblem(
-                        row.rowNumber(),
-                        key,
-                        "invalid",
-                        "its key %s would pay again what the key %s has paid. Remove the rows that are paid."
-                                .formatted(key, earlierKey)));
+        List<PayrollRow> newRows = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            PayrollRow row = uncheckedRows.get(index);
+            Problem error = results.get(index).error();
+            if (error == null) {
+                continue;
             }
+            if (!PayoutLookup.isAbsence(error)) {
+                errors.put(row.rowNumber(), error);
+            } else if (row.creationRefusal() != null) {
+                errors.put(row.rowNumber(), createRefusal(row.creationRefusal()));
+            } else {
+                newRows.add(row);
+            }
+        }
+        compareAlternativeKeys(client, newRows, errors);
+        Map<String, List<PayrollRow>> rowsByAccount = newRows.stream()
+                .filter(this::needsHistory)
+                .collect(Collectors.groupingBy(row -> row.request().accountId()));
+        Tasks.runAll(List.copyOf(rowsByAccount.values()), CONCURRENCY, accountRows -> {
+            compareHistory(client, accountRows, errors);
+            return accountRows;
         });
+        markPassedRows(uncheckedRows, errors.keySet());
+        errors.replaceAll((_, error) -> error.withOutcome(Outcome.NOT_COMMITTED));
+        return errors;
+    }
+
+    private synchronized List<PayrollRow> selectUncheckedRows(List<PayrollRow> rows) {
+        return rows.stream()
+                .filter(row -> uncheckedRowNumbers.get(Math.toIntExact(row.rowNumber())))
+                .toList();
+    }
+
+    private synchronized void markPassedRows(List<PayrollRow> rows, Set<Long> failedRowNumbers) {
+        rows.stream()
+                .filter(row -> !failedRowNumbers.contains(row.rowNumber()))
+                .forEach(row -> uncheckedRowNumbers.clear(Math.toIntExact(row.rowNumber())));
+    }
+
+    private void compareAlternativeKeys(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
+        List<PayrollRow> rowsByIndex = new ArrayList<>();
+        List<String> keys = new ArrayList<>();
+        for (PayrollRow row : rows) {
+            for (String key : listAlternativeKeys(row)) {
+                rowsByIndex.add(row);
+                keys.add(key);
+            }
+        }
+        List<Result> results = PayoutLookup.lookUpPayouts(client, keys);
+        for (int index = 0; index < results.size(); index++) {
+            PayrollRow row = rowsByIndex.get(index);
+            Problem error = results.get(index).error();
+            if (error == null) {
+                Payout payout = results.get(index).getOrThrow();
+                if (mayPayWorker(payout) && hasSamePayee(row.request(), payout)) {
+                    errors.put(row.rowNumber(), createRepetitionRefusal(row, payout));
+                }
+            } else if (!PayoutLookup.isAbsence(error)) {
+                errors.putIfAbsent(row.rowNumber(), error);
+            }
+        }
+    }
+
+    private void compareHistory(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
+        List<StoredPayout> history;
+        try {
+            history = readHistory(client, rows.getFirst().request().accountId(), HISTORY_LENGTH + 2 * rows.size());
+        } catch (PayoutdbException.NotFoundException _) {
+            return;
+        } catch (PayoutdbException error) {
+            rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+            return;
+        }
+        for (PayrollRow row : rows) {
+            IdentifierSpelling key = new IdentifierSpelling(row.request().idempotencyKey());
+            for (StoredPayout stored : history) {
+                Problem refusal = findRepetition(row, key, stored);
+                if (refusal != null) {
+                    errors.put(row.rowNumber(), refusal);
+                }
+            }
+        }
+    }
+
+    private @Nullable Problem findRepetition(PayrollRow row, IdentifierSpelling key, StoredPayout stored) {
+        PayoutRequest request = row.request();
+        String storedKey = stored.payout().idempotencyKey();
+        if (storedKey.equals(request.idempotencyKey())) {
+            return null;
+        }
+        if (key.isConfusableWith(stored.key())
+                || (payRun != null
+                        && !request.idempotencyKey().startsWith(PayRunKeys.derivePrefix(payRun))
+                        && storedKey.equals(PayRunKeys.deriveKey(payRun, request.accountId(), "")))) {
+            return createRepetitionRefusal(row, stored.payout());
+        }
+        for (Map.Entry<String, String> cell :
+                sampledRows.getOrDefault(row.rowNumber(), Map.of()).entrySet()) {
+            if (cell.getValue().equals(storedKey)) {
+                return createRefusal(
+                        "the ignored column %s has %s, the key of a payout to this account, so a derived key would pay it again. Pass --column idempotency_key=%s, or for another wage --ignore-column %s."
+                                .formatted(cell.getKey(), storedKey, cell.getKey(), cell.getKey()));
+            }
+        }
+        return null;
+    }
+
+    private static List<StoredPayout> readHistory(PayoutdbClient client, String accountId, int maxCount) {
+        Listing<Payout> listing =
+                client.openSession().withMaxStaleness(Duration.ZERO).listAccountPayouts(accountId);
+        List<Payout> payouts = new ArrayList<>();
+        String cursor = null;
+        do {
+            Page<Payout> page = listing.getPage(cursor, Math.min(maxCount - payouts.size(), Listing.PAYOUT_PAGE_SIZE));
+            payouts.addAll(page.data());
+            cursor = page.nextCursor();
+        } while (cursor != null && payouts.size() < maxCount);
+        return payouts.stream()
+                .filter(EarlierPayments::mayPayWorker)
+                .map(StoredPayout::new)
+                .toList();
+    }
+
+    /** Only a payout that was stopped on request moves no money: any other is paid, owed, replaced or settled in another way. */
+    static boolean mayPayWorker(Payout payout) {
+        return payout.state() != PayoutState.CANCELLED
+                || payout.cancellation() == null
+                || payout.replacedBy() != null
+                || payout.writeOff() != null
+                || (payout.conflictingReceipts() != null
+                        && !payout.conflictingReceipts().isEmpty());
     }
 
     private static boolean hasSamePayee(PayoutRequest request, Payout payout) {
-        return payout.accountId().equals(request.accountId())
+        return new IdentifierSpelling(request.accountId()).isConfusableWith(new IdentifierSpelling(payout.accountId()))
                 || (payout.destination() != null
                         && payout.destination()
                                 .holderName()
                                 .equals(request.destination().holderName()));
     }
 
-    @Override
-    public void close() throws IOException {
-        replayOnlyRows.close();
+    private static Problem createRepetitionRefusal(PayrollRow row, Payout payout) {
+        return createRefusal(
+                describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
+                        + " Restore the earlier key, or remove the row. Another wage needs a key or a run ID that differs in a letter or a number.");
     }
 
-    private static final class ProblemCodec implements SpillFile.Codec<RowProblems.RowProblem> {
-        @Override
-        public void write(DataOutput output, RowProblems.RowProblem problem) throws IOException {
-            output.writeLong(problem.row());
-            output.writeUTF(problem.idempotencyKey());
-            output.writeUTF(problem.cause());
-        }
+    static boolean hasFailed(Payout payout) {
+        return (payout.state() == PayoutState.DECLINED || payout.state() == PayoutState.CANCELLED)
+                && payout.replacedBy() == null
+                && payout.writeOff() == null;
+    }
 
-        @Override
-        public RowProblems.RowProblem read(DataInput input) throws IOException {
-            return new RowProblems.RowProblem(input.readLong(), input.readUTF(), "invalid", input.readUTF());
-        }
+    static String describeRepetition(String key, String earlierKey, boolean hasEarlierFailed) {
+        return hasEarlierFailed
+                ? "its key %s would repeat the failed payout %s. To replace that, name it in the column replaces."
+                        .formatted(key, earlierKey)
+                : "its key %s would pay again what the key %s has paid.".formatted(key, earlierKey);
+    }
+
+    private static Problem createRefusal(String cause) {
+        return new Problem(400, INVALID_ROW_CODE, cause, Outcome.NOT_COMMITTED, null, null);
     }
 }

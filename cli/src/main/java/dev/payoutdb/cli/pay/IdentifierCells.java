@@ -4,6 +4,7 @@ import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.core.payout.DestinationRules;
 import dev.payoutdb.core.text.CsvCells;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses identifiers that a spreadsheet has treated as numbers. A message never quotes a bank number. */
 final class IdentifierCells {
@@ -11,7 +12,10 @@ final class IdentifierCells {
     private static final Pattern SCIENTIFIC = Pattern.compile("\\d+([.,]\\d+[eE][+-]?|[eE][+-])\\d+");
     private static final Pattern FORMATTED_NUMBER =
             Pattern.compile("-\\d+|\\d+[.,]0+|[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?|[1-9]\\d{0,2}(\\.\\d{3})+(,\\d+)?");
-    private static final Pattern ERROR_VALUE = Pattern.compile("#+|#[A-Z/0]+[!?]?|=.*");
+    private static final Pattern ERROR_VALUE = Pattern.compile("#[^\\d]*|.*#(N/A|DIV/0!|\\p{Lu}+[!?]).*|Err:\\d+|=.*");
+    /** What programs and people write for a missing value. */
+    private static final Pattern PLACEHOLDER = Pattern.compile(
+            "(?i)n/a|<na>|\\(?(null|nil|none|blank|undefined)\\)?|(?-i:nan|NaN)|\\\\N|tb[acd]|unknown|[^\\p{L}\\p{N}]+");
     /** Spreadsheets keep 15 significant digits, and replace the rest by zeros. */
     private static final Pattern TRUNCATED_NUMBER = Pattern.compile("[1-9]\\d{14}0+");
 
@@ -22,12 +26,26 @@ final class IdentifierCells {
 
     /** Returns a key or an account ID. */
     static String parseIdentifier(String column, String cell) throws InvalidRowException {
-        String text = isTextFormula(cell) ? cell.substring(2, cell.length() - 1) : cell;
+        String text = removeTextFormula(cell);
         if (SCIENTIFIC.matcher(text).matches()) {
             throw new InvalidRowException(
                     column + " is in scientific notation, so a spreadsheet has dropped its digits." + REMEDY);
         }
         return text;
+    }
+
+    /** Returns why {@code text} does not identify a wage or a worker, or null. Its corrected form would be paid in addition. */
+    static @Nullable String findDamage(String column, String text, boolean isRequired) {
+        if (ERROR_VALUE.matcher(text).matches()) {
+            return column + " is a spreadsheet's formula or error value." + REMEDY;
+        }
+        if (text.indexOf('?') >= 0) {
+            return column
+                    + " has a question mark, as when the file was saved in an encoding that lacks a character. Save the original as \"CSV UTF-8\".";
+        }
+        return isRequired && PLACEHOLDER.matcher(text).matches()
+                ? column + " is a placeholder for a missing value"
+                : null;
     }
 
     /** Returns a routing or account number. {@code isTrusted} accepts long numbers that end in zeros. */
@@ -64,7 +82,10 @@ final class IdentifierCells {
         }
     }
 
-    private static boolean isTextFormula(String cell) {
-        return cell.length() >= 3 && cell.startsWith("=\"") && cell.endsWith("\"");
+    /** Returns the text of a cell such as {@code ="00417"}, and any other cell as it is. */
+    static String removeTextFormula(String cell) {
+        return cell.length() >= 3 && cell.startsWith("=\"") && cell.endsWith("\"")
+                ? cell.substring(2, cell.length() - 1)
+                : cell;
     }
 }

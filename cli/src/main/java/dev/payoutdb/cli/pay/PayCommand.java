@@ -3,9 +3,11 @@ package dev.payoutdb.cli.pay;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.LocalClusterAccess;
+import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Sum;
@@ -15,14 +17,19 @@ import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.ManifestResult;
+import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.text.CsvCells;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +58,9 @@ public final class PayCommand extends ClientCommand {
     @Option(names = "--dry-run", description = "Validate, and show the first rows and the totals. It needs no cluster.")
     private boolean isDryRun;
 
-    @Option(names = "--add-rows", description = "Accept keys that the pay run does not have yet. Each of them is paid.")
+    @Option(
+            names = "--add-rows",
+            description = "Accept keys that the pay run does not have yet, unless a row repeats one of its wages.")
     private boolean addsRows;
 
     @Option(names = "--wait", description = "Wait until every row is settled. Exits with 0 only if all are paid.")
@@ -135,10 +144,13 @@ public final class PayCommand extends ClientCommand {
         if (!payroll.getIgnoredColumns().isEmpty()) {
             terminal.printNote("warning: These columns are ignored: " + String.join(", ", payroll.getIgnoredColumns()));
         }
-        try (PayoutdbClient client = clientOptions == null ? null : new PayoutdbClient(clientOptions)) {
-            payroll.getEarlierPayments().checkRows(client, problems);
-            if (client != null && options.payRun != null && problems.getCount() == 0) {
-                registerKeys(client.openSession().openPayRun(options.payRun), payroll, problems);
+        try (PayoutdbClient client =
+                clientOptions == null ? null : new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO))) {
+            payroll.getEarlierPayments().checkFile(client, payroll, problems);
+        }
+        if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
+            try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()))) {
+                registerKeys(client, options.payRun, payroll, problems);
             }
         }
         if (problems.getCount() > 0) {
@@ -148,6 +160,7 @@ public final class PayCommand extends ClientCommand {
             return ExitCodes.INVALID_INPUT;
         }
         if (clientOptions == null) {
+            payroll.rewindRows();
             createReport(payroll, problems)
                     .print(Map.of("valid", payroll.getTotals()), payroll.readRows(PREVIEW_ROW_COUNT));
             terminal.printNote("Dry run: nothing was sent.");
@@ -163,12 +176,8 @@ public final class PayCommand extends ClientCommand {
         Problem stopCause;
         try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO));
                 Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
-            // The job reads nothing, so its batches share no session, and a forced failover cannot invalidate a token.
             stopCause = new PayrollSender(
-                            requests -> client.openSession()
-                                    .submitPayouts(requests.stream()
-                                            .map(request -> request.withPayRunId(options.payRun))
-                                            .toList()),
+                            rows -> submitRows(client, payroll.getEarlierPayments(), rows),
                             results,
                             getRetryTimeout(),
                             progress)
@@ -200,14 +209,73 @@ public final class PayCommand extends ClientCommand {
                 : ExitCodes.OK;
     }
 
-    /** Commits the file's keys to the run's manifest, or adds the rows that the run lacks to {@code problems}. */
-    private void registerKeys(PayRunClient payRun, Payroll payroll, RowProblems problems) {
-        ManifestResult result = payRun.registerKeys(
-                () -> payroll.streamRows()
-                        .map(row -> row.request().idempotencyKey())
-                        .iterator(),
-                addsRows);
+    /** Makes one attempt at {@code rows}. A row that an unavailable shard has left unchecked is checked first. */
+    private List<Result> submitRows(PayoutdbClient client, EarlierPayments earlierPayments, List<PayrollRow> rows)
+            throws IOException, InterruptedException {
+        Map<Long, Problem> errors = earlierPayments.checkRows(client, rows);
+        Map<String, String> unmarkedKeys = findMarkedReplacedKeys(client, rows);
+        // The batches share no session, so a forced failover cannot invalidate a token.
+        Iterator<Result> results = client.openSession()
+                .submitPayouts(rows.stream()
+                        .filter(row -> !errors.containsKey(row.rowNumber()))
+                        .map(row -> createRequest(row.request(), unmarkedKeys))
+                        .toList())
+                .iterator();
+        List<Result> rowResults = new ArrayList<>();
+        for (PayrollRow row : rows) {
+            Problem error = errors.get(row.rowNumber());
+            rowResults.add(error == null ? results.next() : new Result(null, error));
+        }
+        return rowResults;
+    }
+
+    /** Maps each {@code replaces} that has an export's apostrophe, and is no stored key, to the key without it. */
+    private static Map<String, String> findMarkedReplacedKeys(PayoutdbClient client, List<PayrollRow> rows) {
+        List<String> keys = rows.stream()
+                .map(row -> Strings.nullToEmpty(row.request().replaces()))
+                .filter(key -> key.length() > 1 && key.startsWith("'"))
+                .toList();
+        List<Result> results = PayoutLookup.lookUpPayouts(client, keys);
+        Map<String, String> unmarkedKeys = new HashMap<>();
+        for (int index = 0; index < keys.size(); index++) {
+            Problem error = results.get(index).error();
+            if (error != null && PayoutLookup.isAbsence(error)) {
+                unmarkedKeys.put(keys.get(index), CsvCells.removeTextMarker(keys.get(index)));
+            }
+        }
+        return unmarkedKeys;
+    }
+
+    private PayoutRequest createRequest(PayoutRequest request, Map<String, String> unmarkedKeys) {
+        return new PayoutRequest(
+                request.idempotencyKey(),
+                request.accountId(),
+                request.amountMinor(),
+                request.currency(),
+                request.destination(),
+                request.reference(),
+                request.metadata(),
+                unmarkedKeys.getOrDefault(request.replaces(), request.replaces()),
+                options.payRun);
+    }
+
+    /** Commits the file's keys to the run's manifest, or adds the rows that the run cannot take to {@code problems}. */
+    private void registerKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
+            throws IOException {
+        PayRunClient payRun = client.openSession().openPayRun(payRunId);
+        Iterable<String> keys = () ->
+                payroll.streamRows().map(row -> row.request().idempotencyKey()).iterator();
+        ManifestResult result = payRun.registerKeys(keys, false);
         if (result.accepted()) {
+            return;
+        }
+        if (addsRows) {
+            try (AddedRows addedRows = new AddedRows(client, payRunId, payroll.getRowCount())) {
+                addedRows.checkRows(payroll, result.newKeyIndexes(), problems);
+            }
+            if (problems.getCount() == 0) {
+                checkState(payRun.registerKeys(keys, true).accepted(), "The manifest refused keys despite addKeys");
+            }
             return;
         }
         Iterator<PayrollRow> rows = payroll.streamRows().iterator();

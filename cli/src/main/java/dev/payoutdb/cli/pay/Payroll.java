@@ -2,6 +2,7 @@ package dev.payoutdb.cli.pay;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Progress;
@@ -35,14 +36,15 @@ final class Payroll implements Closeable {
     private static final int CHUNK_CHARACTERS = 1 << 20;
 
     /** A row's request, or null and the {@code cause} of its refusal. */
-    private record ParsedRow(long number, RowParser.@Nullable ParsedRequest parsed, String cause) {}
+    private record ParseResult(CsvInput.Row source, RowParser.@Nullable ParsedRow parsed, String cause) {}
 
     private record KeyRow(String key, long rowNumber) {}
 
     private final SpillFile<PayrollRow> rows = new SpillFile<>(PayrollRow.CODEC);
-    private final EarlierPayments earlierPayments = new EarlierPayments();
+    private final AmountNotation notation = new AmountNotation();
     private final Map<String, Sum> totals = new TreeMap<>();
     private List<String> ignoredColumns = List.of();
+    private @Nullable EarlierPayments earlierPayments;
     private long rowCount;
 
     Payroll() throws IOException {}
@@ -54,12 +56,13 @@ final class Payroll implements Closeable {
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
             RowParser parser = new RowParser(input, options);
             ignoredColumns = parser.getIgnoredColumns();
-            ControlTotals controlTotals = new ControlTotals(input, options);
+            earlierPayments = new EarlierPayments(options.payRun, parser.derivesKeys());
+            ControlTotals controlTotals = new ControlTotals(input, options, parser.getKeyColumns());
             for (List<CsvInput.Row> chunk = readChunk(input); !chunk.isEmpty(); chunk = readChunk(input)) {
                 chunk.removeIf(controlTotals::addRow);
-                for (ParsedRow row :
+                for (ParseResult row :
                         chunk.parallelStream().map(row -> parseRow(parser, row)).toList()) {
-                    addRow(row, options, keys, problems);
+                    addRow(row, controlTotals, keys, problems);
                 }
                 rowCount += chunk.size();
                 progress.advance(chunk.size());
@@ -74,6 +77,7 @@ final class Payroll implements Closeable {
                 findRepeatedKeys(partition, cause, problems);
             }
             if (problems.getCount() == 0) {
+                notation.verifyFile(input);
                 controlTotals.verifyFile(rowCount, totals);
             }
         }
@@ -95,25 +99,28 @@ final class Payroll implements Closeable {
         return chunk;
     }
 
-    private static ParsedRow parseRow(RowParser parser, CsvInput.Row row) {
+    private static ParseResult parseRow(RowParser parser, CsvInput.Row row) {
         try {
-            return new ParsedRow(row.number(), parser.parseRow(row), "");
+            return new ParseResult(row, parser.parseRow(row), "");
         } catch (InvalidRowException error) {
-            return new ParsedRow(row.number(), null, requireNonNull(error.getMessage()));
+            return new ParseResult(row, null, requireNonNull(error.getMessage()));
         }
     }
 
-    private void addRow(ParsedRow row, PayrollOptions options, SpillPartitions<KeyRow> keys, RowProblems problems) {
-        RowParser.ParsedRequest parsed = row.parsed();
+    private void addRow(
+            ParseResult result, ControlTotals controlTotals, SpillPartitions<KeyRow> keys, RowProblems problems) {
+        CsvInput.Row source = result.source();
+        RowParser.ParsedRow parsed = result.parsed();
         if (parsed == null) {
-            problems.add(new RowProblems.RowProblem(row.number(), "", "invalid", row.cause()));
+            problems.add(new RowProblems.RowProblem(source.number(), "", "invalid", result.cause()));
             return;
         }
-        PayoutRequest request = parsed.request();
-        PayrollRow payrollRow = new PayrollRow(row.number(), request);
-        rows.append(payrollRow);
-        earlierPayments.addRow(payrollRow, options.payRun, parsed.creationRefusal());
-        keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), row.number()));
+        PayoutRequest request = parsed.row().request();
+        rows.append(parsed.row());
+        notation.addAmount(source, request.currency(), parsed.evidence());
+        controlTotals.addPayout(source, request);
+        getEarlierPayments().addRow(parsed.row(), () -> Maps.toMap(ignoredColumns, source::getCell));
+        keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), source.number()));
         totals.computeIfAbsent(request.currency(), _ -> new Sum()).add(request.amountMinor());
     }
 
@@ -151,7 +158,7 @@ final class Payroll implements Closeable {
     }
 
     EarlierPayments getEarlierPayments() {
-        return earlierPayments;
+        return requireNonNull(earlierPayments, "readFile() was not called");
     }
 
     long getRowCount() {
@@ -168,9 +175,7 @@ final class Payroll implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (earlierPayments) {
-            rows.close();
-        }
+        rows.close();
     }
 
     private static final class KeyRowCodec implements SpillFile.Codec<KeyRow> {

@@ -7,9 +7,11 @@ import dev.payoutdb.client.model.PayoutRequest;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/** A valid row of a payroll file. */
-record PayrollRow(long rowNumber, PayoutRequest request) {
+/** A valid row of a payroll file. With a {@code creationRefusal}, it is valid only as the replay of a stored payout. */
+record PayrollRow(
+        long rowNumber, PayoutRequest request, @Nullable String creationRefusal) {
     static final SpillFile.Codec<PayrollRow> CODEC = new SpillFile.Codec<>() {
         @Override
         public void write(DataOutput output, PayrollRow row) throws IOException {
@@ -24,6 +26,7 @@ record PayrollRow(long rowNumber, PayoutRequest request) {
             output.writeUTF(request.destination().holderName());
             output.writeUTF(Strings.nullToEmpty(request.reference()));
             output.writeUTF(Strings.nullToEmpty(request.replaces()));
+            output.writeUTF(Strings.nullToEmpty(row.creationRefusal()));
         }
 
         @Override
@@ -38,7 +41,8 @@ record PayrollRow(long rowNumber, PayoutRequest request) {
                             new Destination(input.readUTF(), input.readUTF(), input.readUTF()),
                             Strings.emptyToNull(input.readUTF()),
                             null,
-                            Strings.emptyToNull(input.readUTF())));
+                            Strings.emptyToNull(input.readUTF())),
+                    Strings.emptyToNull(input.readUTF()));
         }
     };
 }

@@ -5,7 +5,6 @@ import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Outcome;
-import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,7 @@ final class PayrollSender {
     /** {@code mayBeCommitted} says that an earlier attempt had an unknown outcome. */
     private record OpenRow(PayrollRow row, boolean mayBeCommitted) {}
 
-    private final Function<List<PayoutRequest>, List<Result>> attempt;
+    private final Tasks.Task<List<PayrollRow>, List<Result>> attempt;
     private final RowResults results;
     private final Duration retryTimeout;
     private final Progress progress;
@@ -45,7 +43,7 @@ final class PayrollSender {
 
     /** {@code attempt} makes no retries. The job ends when no row has got a final result for {@code retryTimeout}. */
     PayrollSender(
-            Function<List<PayoutRequest>, List<Result>> attempt,
+            Tasks.Task<List<PayrollRow>, List<Result>> attempt,
             RowResults results,
             Duration retryTimeout,
             Progress progress) {
@@ -88,8 +86,7 @@ final class PayrollSender {
         Tasks.processBatches(source, concurrency, batch -> {
             Problem cause = stopCause;
             List<Result> batchResults = cause == null
-                    ? attempt.apply(
-                            batch.stream().map(open -> open.row().request()).toList())
+                    ? attempt.run(batch.stream().map(OpenRow::row).toList())
                     : Collections.nCopies(batch.size(), new Result(null, cause.withOutcome(Outcome.NOT_COMMITTED)));
             if (recordResults(batch, batchResults, deferredRows) == 0) {
                 Thread.sleep(RETRY_DELAY);

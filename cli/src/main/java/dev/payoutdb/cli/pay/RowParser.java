@@ -3,6 +3,7 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
@@ -27,10 +28,10 @@ final class RowParser {
             List.of("account_id", "amount", "currency", "account_number", "holder_name");
 
     private static final String KEY_COLUMN = "idempotency_key";
+    private static final CharMatcher ASCII_LETTERS = CharMatcher.inRange('a', 'z');
     private static final List<String> OPTIONAL_COLUMNS = List.of(KEY_COLUMN, "routing_number", "reference", "replaces");
 
-    /** With a {@code creationRefusal}, the request is valid only as the replay of a stored payout. */
-    record ParsedRequest(PayoutRequest request, @Nullable String creationRefusal) {}
+    record ParsedRow(PayrollRow row, AmountNotation.Evidence evidence) {}
 
     private final PayrollOptions options;
     private final AmountParser amountParser;
@@ -62,22 +63,50 @@ final class RowParser {
             throw input.createError(
                     "--split-column must not be amount, or a corrected amount would be paid in addition");
         }
-        ignoredColumns = input.listUnusedColumns(
-                Stream.of(REQUIRED_COLUMNS, OPTIONAL_COLUMNS, derivesKeys ? List.of(splitColumn) : List.<String>of())
-                        .flatMap(List::stream)
-                        .toList());
+        List<String> usedColumns = Stream.of(
+                        REQUIRED_COLUMNS, OPTIONAL_COLUMNS, derivesKeys ? List.of(splitColumn) : List.<String>of())
+                .flatMap(List::stream)
+                .toList();
+        ignoredColumns = input.listUnusedColumns(usedColumns);
+        for (String column : usedColumns) {
+            if (!columns.contains(column)) {
+                checkDamagedHeader(input, column);
+            }
+        }
         LocalDate today = LocalDate.now(ZoneId.systemDefault());
         instructionColumns = ignoredColumns.stream()
                 .map(column -> new InstructionColumn(column, today))
                 .toList();
     }
 
+    /** Ignoring a column that the file is meant to have would change the keys, or drop a part of the request. */
+    private void checkDamagedHeader(CsvInput input, String missingColumn) {
+        for (String column : ignoredColumns) {
+            if (ASCII_LETTERS.retainFrom(column).equals(ASCII_LETTERS.retainFrom(missingColumn))
+                    || (missingColumn.equals(KEY_COLUMN) && column.contains("dempoten"))) {
+                throw input.createError(
+                        "the header has the column %s, which resembles %s. If --encoding is not the file's, a byte-order mark becomes part of the first header. Correct the option or the header, or pass --ignore-column %s."
+                                .formatted(column, missingColumn, column));
+            }
+        }
+    }
+
+    boolean derivesKeys() {
+        return derivesKeys;
+    }
+
+    /** Returns the columns that make up a row's key. */
+    List<String> getKeyColumns() {
+        return derivesKeys ? List.of("account_id", splitColumn) : List.of(KEY_COLUMN);
+    }
+
     List<String> getIgnoredColumns() {
         return ignoredColumns;
     }
 
-    ParsedRequest parseRow(CsvInput.Row row) throws InvalidRowException {
+    ParsedRow parseRow(CsvInput.Row row) throws InvalidRowException {
         row.checkCellCount();
+        row.checkUnnamedColumns();
         for (InstructionColumn column : instructionColumns) {
             column.checkRow(row);
         }
@@ -86,7 +115,7 @@ final class RowParser {
             throw new InvalidRowException("account_id is empty. Delete the row if it is a subtotal or a note.");
         }
         Currency currency = parseCurrency(row.getCell("currency"));
-        long amountMinor = amountParser.parseMinorUnits(row.getCell("amount"), currency);
+        AmountParser.Amount amount = amountParser.parseAmount(row.getCell("amount"), currency);
         Destination destination = new Destination(
                 IdentifierCells.parseBankNumber(
                         "routing_number", row.getCell("routing_number"), options.trustsLongNumbers),
@@ -105,13 +134,15 @@ final class RowParser {
         PayoutRequest request = new PayoutRequest(
                 key,
                 accountId,
-                amountMinor,
+                amount.minorUnits(),
                 currency.getCurrencyCode(),
                 destination,
                 Strings.emptyToNull(reference),
                 null,
                 Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))));
-        return new ParsedRequest(request, findCreationRefusal(validateRequest(request)));
+        return new ParsedRow(
+                new PayrollRow(row.number(), request, findCreationRefusal(row, validateRequest(request))),
+                amount.evidence());
     }
 
     static Currency parseCurrency(String cell) throws InvalidRowException {
@@ -149,7 +180,7 @@ final class RowParser {
         }
     }
 
-    private @Nullable String findCreationRefusal(dev.payoutdb.core.proto.PayoutRequest request) {
+    private @Nullable String findCreationRefusal(CsvInput.Row row, dev.payoutdb.core.proto.PayoutRequest request) {
         if (payRunRefusal != null) {
             return payRunRefusal;
         }
@@ -158,6 +189,16 @@ final class RowParser {
             NewPayoutRules.validate(request, Long.MAX_VALUE);
         } catch (InvalidPayoutException error) {
             return describeError(error);
+        }
+        for (String column : List.of("account_id", derivesKeys ? splitColumn : KEY_COLUMN, "holder_name")) {
+            String damage = IdentifierCells.findDamage(
+                    column, IdentifierCells.removeTextFormula(row.getCell(column)), !column.equals(splitColumn));
+            if (damage != null) {
+                return damage;
+            }
+        }
+        if (ControlTotals.hasTotalLabel(row)) {
+            return "is labelled as a total, but has an account_number. Clear that cell to have the total checked, or delete the row.";
         }
         return options.payRun == null && CsvCells.mayBeRewritten(request.getIdempotencyKey())
                 ? "idempotency_key looks like a number or a date, which a spreadsheet would rewrite into a key that pays again. Pass --pay-run ID, which records the file's keys."

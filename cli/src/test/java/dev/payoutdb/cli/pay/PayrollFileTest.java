@@ -15,15 +15,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Currency;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class PayrollFileTest {
     private static final String HEADER = "account_id,amount,currency,routing_number,account_number,holder_name";
+    private static final String PAYEE_HEADERS = "account_id,currency,routing_number,account_number,holder_name,";
 
     @TempDir
     Path directory;
@@ -100,7 +104,8 @@ class PayrollFileTest {
                             5,
                             new PayoutRequest(
                                     "jan:w%3A1",
-                                    "w:1", 123450, "USD", new Destination("011000015", "000123", "Zoë; B"))));
+                                    "w:1", 123450, "USD", new Destination("011000015", "000123", "Zoë; B")),
+                            null));
         }
     }
 
@@ -290,6 +295,142 @@ class PayrollFileTest {
         assertThat(Stream.of("März-2027", "給与-2027-06", "Зарплата Q1"))
                 .allMatch(id -> PayRunId.findCreationRefusal(id) == null);
         assertThat(PayRunId.isDecodedReliably("M\ufffd\ufffdrz")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"w0,5,USD,011000015,122,A,,", "w0,5.00,,,,,,", "w0,,USD,,122,,,", "w0,five,USD,BANK,none,A,,"})
+    void refusesIncompleteRowAboveHeader(String row) throws IOException {
+        String text = HEADER + ",reference,replaces\nw1,5,USD,011000015,123,B,,\n";
+        assertRefusal(row + "\n" + text, "row 1 is above the header");
+        runDryRun("Payroll January 2027\nCompany,Acme\nPay date,2027-01-15\nWorkers:,1\n" + text, "--pay-run=jan")
+                .expectExit(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "amount,|1840.50,|1,840.50|column 7, which has no header",
+                "amount,,note|1840.50,,|1840,50,|column 7, which has no header",
+                "amount,reference|1840.50,January|1,840.50|unquoted comma",
+                "amount,department|1840,Sales|1840,50|unquoted comma"
+            })
+    void refusesAmountThatCommaHasSplit(String headers, String firstCells, String secondCells, String expectedCause)
+            throws IOException {
+        assertRefusal(
+                "%s%s\nw1,USD,011000015,123,A,%s\nw2,USD,011000015,124,B,%s\n"
+                        .formatted(PAYEE_HEADERS, headers, firstCells, secondCells),
+                expectedCause);
+    }
+
+    @Test
+    void acceptsIndexColumnAndNumbersAfterAmount() throws IOException {
+        runDryRun(
+                        "," + PAYEE_HEADERS
+                                + "amount,hours,\n0,w1,USD,011000015,123,A,1500,40,\n1,w2,USD,011000015,124,B,900,24\n",
+                        "--pay-run=jan")
+                .expectExit(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "TND|1.250.000|750.000",
+                "KWD|\"1250,5\"|750.125",
+                "JOD|950|1.250",
+                "IQD|900.000|750.000",
+                "EUR|1840.50|\"12,50\"",
+                "JPY|1.250.000|\"750,000\""
+            })
+    void refusesAmountsWithoutCommonNotation(String currency, String first, String second) throws IOException {
+        assertRefusal(createAmountFile(currency, first, second) + "\n", "ambiguous");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "USD,2150.75 1500 1975.25 18,5",
+        "USD,2150.75 1500 1840,5",
+        "USD,2150.75 1500 1840.7,5",
+        "USD,900 1500 184,5",
+        "JPY,315000 280000 31,5",
+        "USD,18,5",
+        "USD,2150.75 1500 18.75,0",
+        "USD,900 1500 1840,0",
+        "KWD,750.250 1250.000,0"
+    })
+    void refusesLastAmountThatMayBeCut(String currency, String amounts, int expectedExitCode) throws IOException {
+        String text = createAmountFile(currency, amounts.split(" "));
+        runDryRun(text, "--pay-run=jan").expectExit(expectedExitCode);
+        runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
+    }
+
+    @Test
+    void checksLastCellDespiteOtherCurrencysTotalAndShorterCells() throws IOException {
+        assertRefusal(
+                createAmountFile("EUR", "5.25")
+                        + "\nTotal,EUR,,,,5.25\nw8,USD,011000015,128,C,990.10\nw9,USD,011000015,129,D,27",
+                "truncated");
+        assertRefusal(
+                "account_id,amount,currency,routing_number,holder_name,account_number\nw1,5,USD,011000015,A,12345\nw2,6,USD,011000015,B,123456789\nw3,7,USD,011000015,C,123456",
+                "truncated");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TOTAL,Employer,99",
+        "Grand Total,Employer,99",
+        "Sales subtotal,Employer,99",
+        "w9,Total,99",
+        "Итого,Employer,61"
+    })
+    void refusesTotalRowWithAccountNumber(String accountId, String holderName, String amount) throws IOException {
+        assertRefusal(
+                createAmountFile("USD", "10", "20", "31")
+                        + "\n%s,USD,011000015,777,%s,%s\n".formatted(accountId, holderName, amount),
+                "a total");
+    }
+
+    @Test
+    void paysWageThatEqualsSumOfOthersWithControlTotal() throws IOException {
+        String text = createAmountFile("USD", "61", "10", "20", "31") + "\n";
+        assertRefusal(text, "row 2 may be a total");
+        runDryRun(text, "--pay-run=jan", "--expect-count=4").expectExit(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#N/A", "#NV", "#Н/Д", "#DIV/0!", "jan-#REF!", "Err:502", "nan", "NULL", "????-w1", "-"})
+    void refusesDamagedIdentifier(String cell) throws IOException {
+        String header = HEADER + ",idempotency_key\n";
+        assertRefusal(header + "w1,5,USD,011000015,123,A," + cell + "\n", "row 2: idempotency_key");
+        assertRefusal(header + cell + ",5,USD,011000015,123,A,k1\n", "row 2: account_id");
+        assertRefusal(header + "w1,5,USD,011000015,123," + cell + ",k1\n", "row 2: holder_name");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"idempotency_key", "split"})
+    void refusesKeyColumnThatByteOrderMarkHides(String column) throws IOException {
+        assertThat(runDryRun(
+                                "\uFEFF" + column + "," + HEADER + "\nk1,w1,5,USD,011000015,123,A\n",
+                                "--pay-run=jan",
+                                "--encoding=windows-1252")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("resembles " + column);
+    }
+
+    /** Returns a file whose last column is the amount, without a final line break. */
+    private static String createAmountFile(String currency, String... amounts) {
+        return PAYEE_HEADERS + "amount"
+                + IntStream.range(0, amounts.length)
+                        .mapToObj(index ->
+                                "\nw%d,%s,011000015,12%d,A,%s".formatted(index, currency, index, amounts[index]))
+                        .collect(Collectors.joining());
+    }
+
+    private void assertRefusal(String text, String expectedCause) throws IOException {
+        assertThat(runDryRun(text, "--pay-run=jan").expectExit(5).errorOutput()).contains(expectedCause);
     }
 
     private CommandRun runDryRun(String text, String... options) throws IOException {

@@ -77,7 +77,7 @@ public final class DestinationRules {
     }
 
     /** Returns whether {@code accountNumber} starts with the code of a country that has IBANs, and two digits. */
-    static boolean hasIbanPrefix(String accountNumber) {
+    public static boolean hasIbanPrefix(String accountNumber) {
         String number = accountNumber.stripLeading();
         return number.length() > 4
                 && !DIGITS.matches(number.charAt(0))

@@ -3,6 +3,7 @@ package dev.payoutdb.core.payout;
 import com.google.common.base.CharMatcher;
 import dev.payoutdb.core.proto.PayoutRequest;
 import java.text.Normalizer;
+import java.util.regex.Pattern;
 
 /**
  * The rules that a request must meet to create a payout, beside the limits of {@link PayoutValidator}. A request that breaks one
@@ -11,9 +12,13 @@ import java.text.Normalizer;
 public final class NewPayoutRules {
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
-    /** Letters and marks without a glyph: the grapheme joiner, the Hangul fillers and the variation selectors. */
-    private static final CharMatcher BLANK_GLYPHS =
-            CharMatcher.anyOf("\u034F\u115F\u1160\u3164\uFFA0").or(CharMatcher.inRange('\uFE00', '\uFE0F'));
+    /**
+     * Unicode's Default_Ignorable_Code_Point, which the JDK lacks, with the other format characters and the symbols whose glyph is
+     * blank.
+     */
+    private static final Pattern BLANK_GLYPH = Pattern.compile(
+            "[\\p{Cf}\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}\\x{2065}\\x{3164}\\x{FE00}-\\x{FE0F}\\x{FFA0}"
+                    + "\\x{FFF0}-\\x{FFF8}\\x{E0000}-\\x{E0FFF}\\x{2800}\\x{FFFC}\\x{13441}\\x{13442}\\x{16FE4}\\x{1D159}]");
 
     private NewPayoutRules() {}
 
@@ -53,8 +58,7 @@ public final class NewPayoutRules {
     }
 
     private static boolean isInvisible(int codePoint) {
-        return Character.getType(codePoint) == Character.FORMAT
-                || (Character.isSpaceChar(codePoint) && codePoint != ' ')
-                || (Character.isBmpCodePoint(codePoint) && BLANK_GLYPHS.matches((char) codePoint));
+        return (Character.isSpaceChar(codePoint) && codePoint != ' ')
+                || BLANK_GLYPH.matcher(Character.toString(codePoint)).matches();
     }
 }

@@ -78,6 +78,14 @@ class NewPayoutRulesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0xAD, 0x17B4, 0x180B, 0x180F, 0x2065, 0x2800, 0xFFF0, 0x1D173, 0xE0100, 0xE01EF, 0xE0FFF})
+    void refusesAccountWithInvisibleCharacter(int codePoint) {
+        assertThatThrownBy(() -> validate(
+                        createRequest("USD", "021000021", "1").setAccountId("葛" + Character.toString(codePoint))))
+                .hasMessageContaining("invisible character U+%04X".formatted(codePoint));
+    }
+
+    @ParameterizedTest
     @CsvSource({"USD,10000000000", "JPY,10000000000", "KWD,100000000000", "IDR,100000000000000"})
     void scalesMaximumAmountByCurrency(String currency, long maxAmountMinor) throws InvalidPayoutException {
         PayoutRequest.Builder request =

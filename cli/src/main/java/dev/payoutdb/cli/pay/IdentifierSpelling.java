@@ -1,0 +1,190 @@
+package dev.payoutdb.cli.pay;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import dev.payoutdb.core.text.CsvCells;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * A key or an account ID, reduced to what survives a spreadsheet, an editor and a change of encoding. It serves only to compare
+ * identifiers: no stored key is derived from it.
+ */
+final class IdentifierSpelling {
+    private static final int MAX_PADDED_LENGTH = 12;
+    private static final int SPREADSHEET_PRECISION = 15;
+    private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
+    private static final List<String> MONTHS =
+            List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
+
+    private static final Pattern DECORATION =
+            Pattern.compile("[\\u0300-\\u036F\\u180B-\\u180F\\uFE00-\\uFE0F\\x{E0100}-\\x{E01EF}\\p{Cf}]");
+    private static final Pattern TOKEN = Pattern.compile("\\d+|[\\p{L}\\p{M}\\p{N}&&\\D]+");
+    private static final Pattern LEADING_ZEROS = Pattern.compile("(?<!\\d)0+(?=\\d)");
+    private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)[.,]0+(?!\\d)");
+    private static final Pattern GROUP_SEPARATOR =
+            Pattern.compile("(?<=\\d)[,. '’\\u00a0\\u202f](?=\\d{3}(?!\\d)|\\d\\d,\\d{3})");
+    private static final Pattern DECIMAL_NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
+    private static final Pattern PLAIN_TEXT = Pattern.compile("(?!(?i:true|false)$)(?!\\d+$)[A-Za-z0-9][-\\w:./]*");
+    private static final CharMatcher LOST_CHARACTERS = CharMatcher.anyOf("?\uFFFD");
+    private static final List<Charset> LATIN_CHARSETS =
+            List.of(StandardCharsets.US_ASCII, StandardCharsets.ISO_8859_1, Charset.forName("windows-1252"));
+
+    /** A file's keys share few non-ASCII parts, and encoding one in every charset is slow. */
+    private static final LoadingCache<String, Set<ByteBuffer>> ENCODINGS =
+            CacheBuilder.newBuilder().maximumSize(10_000).build(CacheLoader.from(IdentifierSpelling::listEncodings));
+
+    private final String text;
+    private final Set<String> canonicalForms = new HashSet<>();
+    private final Set<String> roundedForms = new HashSet<>();
+    private final String asciiForm;
+    private final String nonAsciiText;
+    private final Multiset<Integer> dateParts;
+
+    IdentifierSpelling(String text) {
+        this.text = text;
+        String value = CsvCells.removeTextMarker(text);
+        String ungrouped = GROUP_SEPARATOR.matcher(value).replaceAll("");
+        canonicalForms.add(canonicalize(value));
+        canonicalForms.add(canonicalize(ungrouped));
+        for (String number : List.of(value, ungrouped)) {
+            if (DECIMAL_NUMBER.matcher(number).matches()) {
+                BigDecimal decimal = new BigDecimal(number.replace(',', '.'));
+                canonicalForms.add(formatNumber(decimal));
+                for (RoundingMode mode : List.of(RoundingMode.DOWN, RoundingMode.HALF_UP)) {
+                    roundedForms.add(formatNumber(decimal.round(new MathContext(SPREADSHEET_PRECISION, mode))));
+                }
+            }
+        }
+        asciiForm = canonicalize(CharMatcher.ascii().negate().replaceFrom(value, ' '));
+        nonAsciiText = CharMatcher.ascii().removeFrom(value);
+        dateParts = parseDateParts(value);
+    }
+
+    /** The prefix keeps a number's value apart from the results of {@link #canonicalize}. */
+    private static String formatNumber(BigDecimal number) {
+        return "=" + number.stripTrailingZeros().toPlainString();
+    }
+
+    /** Returns whether one identifier may be the other, after a program has rewritten it. */
+    boolean isConfusableWith(IdentifierSpelling other) {
+        return !Collections.disjoint(canonicalForms, other.canonicalForms)
+                || !Collections.disjoint(roundedForms, other.canonicalForms)
+                || !Collections.disjoint(canonicalForms, other.roundedForms)
+                || isReformattedDate(other)
+                || (asciiForm.equals(other.asciiForm) && isTranscoded(other));
+    }
+
+    /** The order of day and month is unknown, so two dates of one format are distinct, and others are compared as multisets. */
+    private boolean isReformattedDate(IdentifierSpelling other) {
+        return dateParts.size() >= 2
+                && other.dateParts.size() >= 2
+                && (Multisets.containsOccurrences(dateParts, other.dateParts)
+                        || Multisets.containsOccurrences(other.dateParts, dateParts))
+                && !getDateFormat().equals(other.getDateFormat());
+    }
+
+    private String getDateFormat() {
+        return text.replaceAll("\\d\\d?", "9").replaceAll("\\p{L}+", "a");
+    }
+
+    private boolean isTranscoded(IdentifierSpelling other) {
+        return LOST_CHARACTERS.matchesAnyOf(text + other.text)
+                || (!nonAsciiText.isEmpty()
+                        && !other.nonAsciiText.isEmpty()
+                        && !Collections.disjoint(
+                                ENCODINGS.getUnchecked(nonAsciiText), ENCODINGS.getUnchecked(other.nonAsciiText)));
+    }
+
+    /** Returns the words and numbers of {@code text}, without case, accents, punctuation, leading zeros and zero fractions. */
+    static String canonicalize(String text) {
+        String letters = DECORATION
+                .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
+                .replaceAll("")
+                .toLowerCase(Locale.ROOT);
+        String numbers = LEADING_ZEROS
+                .matcher(ZERO_FRACTION.matcher(letters).replaceAll(""))
+                .replaceAll("");
+        return TOKEN.matcher(numbers).results().map(MatchResult::group).collect(Collectors.joining(" "));
+    }
+
+    /** Returns whether spreadsheets and encodings keep {@code text} as it is, and none of them produces it from other text. */
+    static boolean isPlain(String text) {
+        return PLAIN_TEXT.matcher(text).matches() && !CsvCells.mayBeRewritten(text);
+    }
+
+    /** Returns the most common spellings of {@code text}, for a lookup where no list of stored identifiers is available. */
+    static Set<String> listAlternatives(String text) {
+        Set<String> spellings = new LinkedHashSet<>();
+        String value = CsvCells.removeTextMarker(text);
+        spellings.add(value);
+        spellings.add("'" + value);
+        String integer = ZERO_FRACTION
+                .matcher(GROUP_SEPARATOR.matcher(value).replaceAll(""))
+                .replaceAll("");
+        if (!integer.isEmpty() && CharMatcher.inRange('0', '9').matchesAllOf(integer)) {
+            String digits = LEADING_ZEROS.matcher(integer).replaceAll("");
+            spellings.add(digits + ".0");
+            for (int length = 1; length <= MAX_PADDED_LENGTH; length++) {
+                spellings.add(Strings.padStart(digits, length, '0'));
+            }
+        }
+        spellings.add(Normalizer.normalize(text, Normalizer.Form.NFD));
+        for (Charset charset : LATIN_CHARSETS) {
+            spellings.add(new String(text.getBytes(StandardCharsets.UTF_8), charset));
+            spellings.add(new String(text.getBytes(charset), StandardCharsets.UTF_8));
+        }
+        spellings.remove(text);
+        return spellings;
+    }
+
+    private static Set<ByteBuffer> listEncodings(String text) {
+        return Charset.availableCharsets().values().stream()
+                .filter(charset -> charset.canEncode()
+                        && "a".equals(new String(new byte[] {'a'}, charset))
+                        && charset.newEncoder().canEncode(text))
+                .map(charset -> charset.encode(text))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the day, month and two-digit year of a date or of a spreadsheet's serial date, and nothing for other text. */
+    private static Multiset<Integer> parseDateParts(String value) {
+        Multiset<Integer> parts = HashMultiset.create();
+        if (value.matches("[3-6]\\d{4}")) {
+            LocalDate date = SPREADSHEET_EPOCH.plusDays(Integer.parseInt(value));
+            Collections.addAll(parts, date.getYear() % 100, date.getMonthValue(), date.getDayOfMonth());
+        } else if (CsvCells.mayBeRewritten(value)
+                && !DECIMAL_NUMBER.matcher(value).matches()) {
+            for (String token : Splitter.on(' ').split(canonicalize(value))) {
+                if (token.matches("\\d{1,4}")) {
+                    parts.add(Integer.parseInt(token) % 100);
+                } else if (token.length() >= 3 && MONTHS.contains(token.substring(0, 3))) {
+                    parts.add(MONTHS.indexOf(token.substring(0, 3)) + 1);
+                }
+            }
+        }
+        return parts;
+    }
+}
