@@ -418,9 +418,14 @@ paths:
       summary: Stop a pay run permanently
       description: >-
         It cancels the unsent payouts, and all that arrive or return to the outbox later. It is safe to repeat. A 503
-        names the shards that may not have stopped.
+        names the shards that may not have stopped. A run without a payout or a manifest gets 404, except while a shard
+        waits for the repetition of the orders that a restore or a forced failover lost.
       parameters:
         - $ref: '#/components/parameters/PayRunId'
+        - name: allow_unknown
+          in: query
+          description: Also stops a run that has no payout and no manifest.
+          schema: {type: boolean}
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
@@ -1861,11 +1866,16 @@ components:
         forced:
           description: The extra steps of a forced failover.
           type: [object, 'null']
-          required: [fence_confirmed_by, receipts_read, claims_rebuilt, withheld_accounts]
+          required: [fence_confirmed_by, receipts_read, claims_rebuilt, awaits_resume, withheld_accounts]
           properties:
             fence_confirmed_by: {$ref: '#/components/schemas/OptionalAttribution'}
             receipts_read: {type: boolean}
             claims_rebuilt: {type: boolean}
+            awaits_resume:
+              description: >-
+                The sign-off has paused the outbox, so that an operator can repeat the lost cancellations, write-offs and
+                pauses. A resume ends that.
+              type: boolean
             withheld_accounts:
               description: Their payouts become `uncertain` instead of being sent, until a settlement releases them.
               type: array

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
 class BackupIT extends AbstractCommandTest {
     private static final int PAYROLL_SIZE = 200;
+    private static final String LOST_RUN = "lost-run";
     private static final PayoutRequest FOREIGN_PAYOUT = new PayoutRequest("foreign", "w1", 100, "USD", DESTINATION);
 
     private final AtomicInteger payrollCount = new AtomicInteger();
@@ -46,12 +47,24 @@ class BackupIT extends AbstractCommandTest {
         checkDamagedBackupIsRefused(backup);
         restoreAndSignOff(backup);
         IntStream.range(0, payrollCount.get()).parallel().forEach(this::submitPayroll);
+        repeatLostCancellationAndResume();
 
         assertThat(client.openSession().submitPayout(FOREIGN_PAYOUT).state()).isEqualTo(PayoutState.PAID);
         runCommand(0, "audit");
         JsonNode statistics = cluster.createProviderApi().get("/v1/stats").requireSuccess();
         assertThat(statistics.get("receipt_count").asInt()).isEqualTo(payrollCount.get() * PAYROLL_SIZE + 1);
         assertThat(statistics.get("duplicate_count").asInt()).isZero();
+    }
+
+    private void repeatLostCancellationAndResume() {
+        assertThat(runCommand("status").output()).contains("may have lost cancellations");
+        assertThat(runCommand(0, "ledger", "show", "latest").output()).contains("repeat every cancellation");
+        runCommand(0, "pay-run", "cancel", LOST_RUN, "--reason", "wrong file", "--yes");
+        runCommand(0, "outbox", "resume", "--all", "--reason", "the lost orders are repeated");
+        assertThat(client.openSession()
+                        .submitPayout(new PayoutRequest("late", "w1", 100, "USD", DESTINATION).withPayRunId(LOST_RUN))
+                        .state())
+                .isEqualTo(PayoutState.CANCELLED);
     }
 
     private void submitPayroll(int payrollIndex) {
@@ -80,6 +93,10 @@ class BackupIT extends AbstractCommandTest {
             awaitFurtherPayrolls();
             // These payrolls are acknowledged, and never reach the bank.
             runCommand(0, "outbox", "pause", "--all", "--reason", "keep unsent");
+            assertThat(runCommand("pay-run", "cancel", LOST_RUN, "--reason", "wrong file", "--yes")
+                            .errorOutput())
+                    .contains("nothing was cancelled");
+            runCommand(0, "pay-run", "cancel", LOST_RUN, "--reason", "wrong file", "--yes", "--allow-unknown");
             awaitFurtherPayrolls();
         } finally {
             stopped.set(true);

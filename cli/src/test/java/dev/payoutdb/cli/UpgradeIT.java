@@ -90,7 +90,7 @@ class UpgradeIT extends AbstractCommandTest {
                         .required("outbox_paused")
                         .asBoolean())
                 .isTrue();
-        runCommand(0, "outbox", "resume", "--shard", Integer.toString(PAUSED_SHARD), "--reason", "Upgraded");
+        runCommand(0, "outbox", "resume", "--all", "--reason", "Upgraded");
         await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
         assertThat(payRun.output()).contains(" 0 new, 30 replayed");
 

@@ -50,8 +50,16 @@ public final class PayRunClient {
      * cancelled was too late.
      */
     public PayRun cancelPayRun(String reason) {
+        return cancelPayRun(reason, false);
+    }
+
+    /** With {@code allowUnknown}, it also stops a run that has no payout and no manifest, as after a restore. */
+    public PayRun cancelPayRun(String reason, boolean allowUnknown) {
         return executor.execute(
-                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path + "/cancel", Map.of("reason", reason)),
+                new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        path + (allowUnknown ? "/cancel?allow_unknown=true" : "/cancel"),
+                        Map.of("reason", reason)),
                 tokens,
                 PayRun.class);
     }

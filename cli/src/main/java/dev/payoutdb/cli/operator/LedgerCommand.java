@@ -159,7 +159,7 @@ public final class LedgerCommand {
         @Option(
                 names = "--open",
                 description =
-                        "Only ledgers that need an operator: not signed off, or with unresolved or uncertain payouts, contradictions or withheld accounts.")
+                        "Only ledgers that need an operator: not signed off, awaiting a resume, or with unresolved or uncertain payouts, contradictions or withheld accounts.")
         boolean onlyOpen;
 
         @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")
@@ -298,7 +298,8 @@ public final class LedgerCommand {
 
     @Command(
             name = "sign-off",
-            description = "Sign off, so that the shards pay again. Unresolved entries do not block it.")
+            description =
+                    "Sign off, so that the shards pay again. Unresolved entries do not block it. After a restore or a forced failover, it pauses the outbox.")
     static final class SignOffCommand extends SelectionCommand {
         @Mixin
         ReasonOption reason;
@@ -306,7 +307,7 @@ public final class LedgerCommand {
         @Override
         int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
-            return BulkAction.run(
+            int exitCode = BulkAction.run(
                     terminal,
                     json,
                     ledgers,
@@ -314,6 +315,11 @@ public final class LedgerCommand {
                     ledger -> operator.signOffLedger(ledger.id(), reason.text),
                     ledger -> "%s, with %s entries"
                             .formatted(LedgerView.describeSignOff(ledger), Text.formatCount(ledger.countEntries())));
+            if (exitCode == ExitCodes.OK
+                    && ledgers.stream().anyMatch(ledger -> ledger.forced() != null && !ledger.signedOff())) {
+                terminal.printNote(LedgerView.LOST_ORDERS_STEP);
+            }
+            return exitCode;
         }
     }
 

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints gap ledgers. */
 final class LedgerView {
+    static final String LOST_ORDERS_STEP =
+            "Next: run the later payrolls again, and repeat every cancellation, write-off and token revocation of that time."
+                    + " The outbox stays paused until you state with a resume that you have.";
+
     private LedgerView() {}
 
     static Table createTable(List<GapLedger> ledgers) {
@@ -66,10 +70,19 @@ final class LedgerView {
             printDetails(ledgers.getFirst(), terminal);
         }
         ledgers.forEach(ledger -> printProblems(ledger, terminal));
-        if (ledgers.stream()
-                .anyMatch(ledger ->
-                        !ledger.signedOff() && ledger.signOffBlockers().isEmpty())) {
-            terminal.printLine("Next: payoutdb ledger sign-off %s --reason TEXT".formatted(id));
+        List<GapLedger> open =
+                ledgers.stream().filter(ledger -> !ledger.signedOff()).toList();
+        long readyCount = open.stream()
+                .filter(ledger -> ledger.signOffBlockers().isEmpty())
+                .count();
+        if (readyCount > 0) {
+            terminal.printLine(
+                    readyCount == open.size()
+                            ? "Next: payoutdb ledger sign-off %s --reason TEXT".formatted(id)
+                            : "%d of %d open ledgers can be signed off already.".formatted(readyCount, open.size()));
+        }
+        if (ledgers.stream().anyMatch(LedgerView::awaitsResume)) {
+            terminal.printLine(LOST_ORDERS_STEP);
         }
         if (totals.stream().anyMatch(LedgerView::awaitsResubmission)) {
             terminal.printLine(
@@ -153,6 +166,7 @@ final class LedgerView {
 
     static boolean needsOperator(GapLedger ledger) {
         return !ledger.signedOff()
+                || awaitsResume(ledger)
                 || ledger.totals().stream().anyMatch(LedgerView::awaitsResubmission)
                 || ledger.countEntries(PayoutState.UNCERTAIN) > 0
                 || ledger.contradictionCount() > ledger.settledContradictionCount()
@@ -161,6 +175,10 @@ final class LedgerView {
 
     private static boolean awaitsResubmission(Total total) {
         return total.status() == GapStatus.UNRESOLVED && total.state() == PayoutState.PENDING;
+    }
+
+    static boolean awaitsResume(GapLedger ledger) {
+        return ledger.forced() != null && ledger.forced().awaitsResume();
     }
 
     static List<String> getWithheldAccounts(GapLedger ledger) {

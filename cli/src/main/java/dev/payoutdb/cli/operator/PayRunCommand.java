@@ -175,6 +175,11 @@ public final class PayRunCommand {
         @Mixin
         ConfirmationOption confirmation;
 
+        @Option(
+                names = "--allow-unknown",
+                description = "Also stop a run without payouts, such as one that a restore lost.")
+        boolean allowsUnknown;
+
         @Override
         protected boolean isLongRunning() {
             return true;
@@ -187,7 +192,11 @@ public final class PayRunCommand {
                     "Cancel pay run %s? Nothing can be paid under this ID afterwards.".formatted(payRunId),
                     "yes");
             PayRunClient runClient = client.openSession().openPayRun(payRunId);
-            PayRun run = runClient.cancelPayRun(reason.text);
+            PayRun run = runClient.cancelPayRun(reason.text, allowsUnknown);
+            if (run.payoutCount() == 0) {
+                terminal.printNote(
+                        "The run has no payouts here, so check its ID. If it was lost, the bank may have paid some of it.");
+            }
             long cancelledCount = run.countPayouts(PayoutState.CANCELLED);
             long tooLateCount = run.payoutCount() - cancelledCount;
             if (json) {

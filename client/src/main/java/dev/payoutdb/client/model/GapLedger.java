@@ -77,5 +77,6 @@ public record GapLedger(
             @Nullable Attribution fenceConfirmedBy,
             boolean receiptsRead,
             boolean claimsRebuilt,
+            boolean awaitsResume,
             List<String> withheldAccounts) {}
 }

@@ -442,6 +442,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .addAllConflicts(state.listFirstConflicts())
                 .addAllOwedTotals(state.getOwedTotals())
                 .setOutboxPaused(header.getOutboxPaused())
+                .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
                 .setPauseVersion(header.getLastPause().getPosition());
         findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);
         quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));

@@ -133,5 +133,7 @@ public final class WitnessPlacementExperiment implements Runnable {
         cluster.getShards().forEach(shard -> trial.operator.confirmFence(shard, 2));
         cluster.runFor(10_000);
         cluster.getShards().forEach(shard -> trial.operator.signOff(shard, 2));
+        cluster.runFor(1_000);
+        cluster.getShards().forEach(shard -> trial.operator.setOutboxPaused(shard, false));
     }
 }

@@ -36,6 +36,7 @@ public final class LogModel {
     private final Set<String> unresolvedKeys = new HashSet<>();
     private long promotedEpoch;
     private long pauseVersion;
+    private boolean awaitsLostOrders;
 
     LogModel(int shard, boolean manualSignOff) {
         this.shard = shard;
@@ -80,6 +81,11 @@ public final class LogModel {
     /** Returns the position of the last pause of the outbox, or 0. */
     public long getPauseVersion() {
         return pauseVersion;
+    }
+
+    /** Returns whether a forced ledger was signed off, and no resume has followed. */
+    public boolean awaitsLostOrders() {
+        return awaitsLostOrders;
     }
 
     public boolean areLedgersSignedOff() {
@@ -138,6 +144,12 @@ public final class LogModel {
                 areLedgersSignedOff(),
                 "batch-before-sign-off",
                 "shard=%s committed a batch at position=%s while a ledger was open",
+                shard,
+                record.position());
+        verify(
+                !awaitsLostOrders,
+                "batch-before-lost-orders",
+                "shard=%s committed a batch at position=%s, with no resume since the sign-off of a forced ledger",
                 shard,
                 record.position());
         for (String key : record.content().getBatch().getIdempotencyKeysList()) {
@@ -217,8 +229,13 @@ public final class LogModel {
     private void applyOperatorAction(OperatorAction action, long position) {
         if (action.getSetOutboxPaused()) {
             pauseVersion = position;
+        } else if (action.hasSetOutboxPaused()) {
+            awaitsLostOrders = false;
         } else if (action.hasSignOffLedgerEpoch()) {
-            getLedger(action.getSignOffLedgerEpoch()).signOffIfReady();
+            LedgerModel ledger = getLedger(action.getSignOffLedgerEpoch());
+            boolean wasOpen = !ledger.isSignedOff();
+            ledger.signOffIfReady();
+            awaitsLostOrders |= wasOpen && ledger.isSignedOff() && ledger.isForced();
         } else if (action.hasSettleContradictionsLedgerEpoch()) {
             getLedger(action.getSettleContradictionsLedgerEpoch()).settleContradictions(action);
         } else if (action.hasConfirmFenceLedgerEpoch()) {

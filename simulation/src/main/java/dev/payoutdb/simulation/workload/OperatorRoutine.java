@@ -55,6 +55,9 @@ public final class OperatorRoutine {
                     operator.signOff(shard, ledger.getEpoch());
                 }
             }
+            if (cluster.getModel(shard).awaitsLostOrders()) {
+                operator.setOutboxPaused(shard, false);
+            }
             if (resolving) {
                 operator.listPayouts(
                         shard,

@@ -13,6 +13,7 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.workload.Cancellations;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.Comparator;
 import java.util.List;
@@ -133,6 +134,40 @@ class ForcedContradictionTest extends ForcedScenario {
         write(createSession(), original);
         awaitReceipts(List.of(write(createSession(), clients.createRequest(original.getAccountId()))));
         assertThat(readPayout(key).getState()).isEqualTo(PayoutState.UNCERTAIN);
+    }
+
+    @SeededTest
+    void sendsNoPayoutThatAWithheldAccountReceivedDuringAPause(long seed) {
+        startWithOneRegion(seed, 1);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        PayoutRequest replicated = createRequest();
+        String accountId = replicated.getAccountId();
+        write(createSession(), replicated);
+        cluster.runFor(1_000);
+        stallReplication();
+        new Cancellations(cluster, operator).cancelPayout(replicated, _ -> {});
+        cluster.runFor(1_000);
+        setBankConnected(true);
+        bank.setFaults(BankFaults.createLostRequests());
+        String key = write(createSession(), clients.createRequest(accountId));
+        payThroughChain(key, 2);
+        loseEast();
+        forceFailover();
+        cluster.runFor(OBSERVATION_MS);
+        operator.settleContradictions(0, getModel().getEpoch());
+        signOffWithoutResume(0);
+        List<String> withheldKeys =
+                List.of(replicated.getIdempotencyKey(), write(createSession(), clients.createRequest(accountId)));
+
+        operator.settleContradictions(0, getModel().getEpoch(), List.of(key), List.of(accountId));
+        cluster.runFor(1_000);
+        resumeOutbox(0);
+
+        awaitReceipts(List.of(write(createSession(), clients.createRequest(accountId))));
+        assertThat(withheldKeys)
+                .allSatisfy(
+                        withheld -> assertThat(readPayout(withheld).getState()).isEqualTo(PayoutState.UNCERTAIN));
     }
 
     @SeededTest

@@ -39,7 +39,18 @@ abstract class ForcedScenario extends Scenario {
         cluster.getShards().forEach(this::confirmAndSignOff);
     }
 
+    /** Also resumes the outbox, as an operator does who has no lost order to repeat. */
     void confirmAndSignOff(int shard) {
+        signOffWithoutResume(shard);
+        resumeOutbox(shard);
+    }
+
+    void resumeOutbox(int shard) {
+        operator.setOutboxPaused(shard, false);
+        runUntil("the outbox is resumed", () -> !cluster.getModel(shard).awaitsLostOrders());
+    }
+
+    void signOffWithoutResume(int shard) {
         LedgerModel ledger = cluster.getModel(shard).getLedgers().lastEntry().getValue();
         operator.confirmFence(shard, ledger.getEpoch());
         runUntil("nothing blocks the sign-off", ledger::isReadyForSignOff);

@@ -158,7 +158,14 @@ class UnexplainedReceiptTest extends Scenario {
 
     @SeededTest
     void readsOnlyNewPagesUntilTheBankRejectsTheCursor(long seed) {
-        start(seed, new ClusterConfig().setShardCount(3).setBankPageSize(2));
+        // Without a lag bound, each shard scans once.
+        start(
+                seed,
+                new ClusterConfig()
+                        .setShardCount(3)
+                        .setBankPageSize(2)
+                        .set(Setting.RECEIPT_LAG_BOUND_MS, 0)
+                        .set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
         awaitReceipts(writePayouts(20));
         cluster.runFor(2 * INTERVAL_MS);
         long pageCountBefore = countPath("bank.log-page");

@@ -321,7 +321,15 @@ abstract class OperatorCases {
         operator.post(path + "/sign-off", REASON).expectProblem(409, "precondition_failed");
         operator.post(path + "/confirm-fence", REASON).expectStatus(200);
         awaitNoBlockers(path);
-        operator.post(path + "/sign-off", REASON).expectStatus(200);
+        assertThat(operator.post(path + "/sign-off", REASON)
+                        .expectStatus(200)
+                        .at("/forced/awaits_resume")
+                        .asBoolean())
+                .isTrue();
+        long pauseVersion =
+                operator.getJson("/v1/shards/1").get("pause_version").asLong();
+        operator.post("/v1/shards/1/outbox/resume", Map.of("reason", "Drill", "expected_version", pauseVersion))
+                .expectStatus(200);
         Function<String, Map<String, String>> createConfirmation =
                 value -> Map.of("reason", "Contract", "field", "settings.provider_request_bound_ms", "value", value);
         operator.post("/v1/shards/1/configuration/confirm", createConfirmation.apply("5000"))

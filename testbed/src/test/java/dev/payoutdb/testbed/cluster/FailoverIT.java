@@ -1,6 +1,7 @@
 package dev.payoutdb.testbed.cluster;
 
 import static dev.payoutdb.testbed.cluster.LocalCluster.EAST;
+import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -135,6 +136,15 @@ class FailoverIT extends AbstractClusterTest {
             assertThat(scenario.submitPayroll(payroll).createdCount()).isZero();
             scenario.awaitPaidOnce(payroll);
         }
+        long pauseVersion = cluster.createOperatorApi(WEST)
+                .get("/v1/shards/0")
+                .requireSuccess()
+                .required("pause_version")
+                .asLong();
+        postAsOperator(
+                        "/v1/shards/0/outbox/resume",
+                        Map.of("reason", "no order was lost", "expected_version", pauseVersion))
+                .requireSuccess();
         payNewPayroll();
         assertThat(scenario.countDuplicateArrivals()).isZero();
     }

@@ -23,6 +23,9 @@ import java.util.function.Supplier;
  * so each result is read from the state afterwards.
  */
 public final class OperatorActions {
+    private static final String LOST_ORDERS_REASON =
+            "Paused by the sign-off of a restore or forced failover, until the lost orders are repeated";
+
     private final ShardState state;
     private final CommitLog commitLog;
     private final PayoutActions payoutActions;
@@ -57,16 +60,7 @@ public final class OperatorActions {
             case CANCEL_IDEMPOTENCY_KEY -> payoutActions.beginCancellation(action);
             case WRITE_OFF_IDEMPOTENCY_KEY -> payoutActions.beginWriteOff(action);
             case SET_OUTBOX_PAUSED -> beginOutboxAction(action, list);
-            case SIGN_OFF_LEDGER_EPOCH ->
-                beginLedgerAction(
-                        action,
-                        action.getSignOffLedgerEpoch(),
-                        ledger -> ledger.isSignedOff()
-                                ? !isRepetition(action, ledger.toStored().getSignedOffBy())
-                                : ledger.getSignOffBlockers().isEmpty(),
-                        ledger -> ledger.isSignedOff()
-                                ? ""
-                                : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
+            case SIGN_OFF_LEDGER_EPOCH -> beginSignOff(action);
             case CONFIRM_CONFIGURATION -> beginConfirmation(action);
             case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> beginSettlement(action);
             case CONFIRM_FENCE_LEDGER_EPOCH ->
@@ -86,6 +80,32 @@ public final class OperatorActions {
             case CANCEL_PAY_RUN_ID, ACTION_NOT_SET ->
                 () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
         };
+    }
+
+    /**
+     * An unknown range may hold cancellations, write-offs and pauses. So its ledger's sign-off pauses the outbox anew, and
+     * no resume that an operator decided on earlier can release the payouts.
+     */
+    private Supplier<AdminResult.Builder> beginSignOff(OperatorAction action) {
+        Ledger target = state.getLedgers().find(action.getSignOffLedgerEpoch());
+        if (target != null
+                && target.isForced()
+                && !target.isSignedOff()
+                && target.getSignOffBlockers().isEmpty()) {
+            pausePosition = appendAction(OperatorAction.newBuilder()
+                    .setAttribution(action.getAttribution().toBuilder().setReason(LOST_ORDERS_REASON))
+                    .setSetOutboxPaused(true)
+                    .build());
+        }
+        return beginLedgerAction(
+                action,
+                action.getSignOffLedgerEpoch(),
+                ledger -> ledger.isSignedOff()
+                        ? !isRepetition(action, ledger.toStored().getSignedOffBy())
+                        : ledger.getSignOffBlockers().isEmpty(),
+                ledger -> ledger.isSignedOff()
+                        ? ""
+                        : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
     }
 
     /** An action without effect is recorded too, unless the log has it with the same actor and reason. */

@@ -75,7 +75,9 @@ public final class PayRunHandler {
 
     private PayRunReply.Builder readTotals(String payRunId) {
         StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
-        PayRunReply.Builder reply = readManifest(payRunId);
+        PayRunReply.Builder reply = readManifest(payRunId)
+                .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders()
+                        || state.getLedgers().findOpenForced().isPresent());
         return run == null ? reply : reply.setPayRun(run.toBuilder().clearOpenPage());
     }
 

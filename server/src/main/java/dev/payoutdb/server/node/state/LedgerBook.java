@@ -135,6 +135,17 @@ public final class LedgerBook {
         return openLedgers.reversed().stream().filter(Ledger::isForced).findFirst();
     }
 
+    /** Returns whether the outbox is paused since a forced ledger's sign-off, for the repetition of lost orders. */
+    public boolean awaitsLostOrders() {
+        return ledgers.values().stream().anyMatch(ledger -> ledger.row.getAwaitsResume());
+    }
+
+    void clearAwaitedResumes() {
+        ledgers.values().stream()
+                .filter(ledger -> ledger.row.getAwaitsResume())
+                .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.clearAwaitsResume());
+    }
+
     /** Returns the newest epoch that started without a seal quorum, or 0. */
     public long getForcedEpoch() {
         return ledgers.descendingMap().values().stream()
@@ -230,9 +241,10 @@ public final class LedgerBook {
     }
 
     void withholdAccount(Ledger forced, String accountId) {
-        if (!forced.row.getWithheldAccountIdsList().contains(accountId)) {
+        // The set spares most accounts the search of the list.
+        if (withheldAccountIds.add(accountId)
+                || !forced.row.getWithheldAccountIdsList().contains(accountId)) {
             getForUpdate(forced.getEpoch()).row.addWithheldAccountIds(accountId);
-            withheldAccountIds.add(accountId);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.RecoveredBody;
 import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -213,6 +214,7 @@ final class LedgerTransitions {
         }
         if (!contradiction.getWithheldAccountId().isEmpty()) {
             state.ledgers.withholdAccount(ledger, contradiction.getWithheldAccountId());
+            withholdUnsentPayouts(contradiction.getWithheldAccountId(), stamp);
         }
         withholdKey(state.ledgers.findOpenForced(), contradiction.getIdempotencyKey(), stamp);
     }
@@ -222,6 +224,37 @@ final class LedgerTransitions {
         outbox.withholdContradicted(idempotencyKey, stamp);
         if (state.findPayoutView(idempotencyKey) == null) {
             forced.ifPresent(ledger -> state.ledgers.withholdKey(ledger, idempotencyKey));
+        }
+    }
+
+    /** The primary appends a pause just before the sign-off of a forced ledger. */
+    void applySignOff(OperatorAction action, RecordStamp stamp) {
+        Ledger ledger = state.ledgers.getForUpdate(action.getSignOffLedgerEpoch());
+        boolean wasOpen = !ledger.isSignedOff();
+        state.ledgers.signOff(ledger, stamp.timestampMs(), action.getAttribution());
+        if (wasOpen
+                && ledger.isSignedOff()
+                && ledger.isForced()
+                && state.tables.header.getOutboxPaused()
+                && state.usesRulesOfVersion4()) {
+            ledger.row.setAwaitsResume(true);
+        }
+    }
+
+    /** Makes the unsent payouts of a withheld account uncertain. During a pause, no batch does that. */
+    private void withholdUnsentPayouts(String accountId, RecordStamp stamp) {
+        if (!state.usesRulesOfVersion4() || !state.ledgers.isAccountWithheld(accountId)) {
+            return;
+        }
+        StoredAccount account = state.findAccount(accountId);
+        String key = account == null ? "" : account.getNewestKey();
+        while (!key.isEmpty()) {
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
+            String previousKey = payout.getPreviousKey();
+            if (PayoutRules.isProvenUnsent(payout)) {
+                outbox.withholdContradicted(key, stamp);
+            }
+            key = previousKey;
         }
     }
 
@@ -236,6 +269,8 @@ final class LedgerTransitions {
         // The operator's statement does not cover a contradiction that was found after the review.
         if (action.getReviewedContradictionCount() >= row.getContradictionCount()) {
             row.setNeedsKeys(row.getNeedsKeys() && !action.hasWithholdKeys());
+            // A batch may have returned a payout since, and an earlier release left such payouts pending.
+            action.getReleaseAccountIdsList().forEach(accountId -> withholdUnsentPayouts(accountId, stamp));
             state.ledgers.releaseAccounts(ledger, action.getReleaseAccountIdsList());
         }
     }

@@ -127,7 +127,8 @@ final class RecordApplier {
     private void applyPayout(PayoutEvidence evidence, ByteString body, RecordStamp stamp) {
         StoredPayout.Builder payout =
                 StoredPayout.newBuilder().setEvidence(evidence).setBody(body).setState(PayoutState.PENDING);
-        if (state.ledgers.isWithheld(evidence.getIdempotencyKey())) {
+        if (state.ledgers.isWithheld(evidence.getIdempotencyKey())
+                || (state.usesRulesOfVersion4() && state.ledgers.isAccountWithheld(evidence.getAccountId()))) {
             payout.setState(PayoutState.UNCERTAIN);
         }
         replacements.linkToOriginal(payout, stamp);
@@ -165,12 +166,12 @@ final class RecordApplier {
                 state.tables.header.setOutboxPaused(action.getSetOutboxPaused());
                 if (action.getSetOutboxPaused()) {
                     state.tables.header.setLastPause(Protos.createPoint(stamp.epoch(), stamp.position()));
+                } else {
+                    state.ledgers.clearAwaitedResumes();
                 }
             }
             case SET_PRIMARY_PINNED -> applyPin(action.getSetPrimaryPinned(), operator);
-            case SIGN_OFF_LEDGER_EPOCH ->
-                state.ledgers.signOff(
-                        state.ledgers.getForUpdate(action.getSignOffLedgerEpoch()), stamp.timestampMs(), operator);
+            case SIGN_OFF_LEDGER_EPOCH -> ledgers.applySignOff(action, stamp);
             case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> {
                 ledgers.applySettlement(action, stamp);
                 action.getWithholdKeys()

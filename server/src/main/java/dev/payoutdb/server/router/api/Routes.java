@@ -249,7 +249,7 @@ final class Routes {
 
     private void addPayRunRoutes(PayRunEndpoints endpoints) {
         addGet("/v1/pay-runs/{pay_run_id}", CLIENT_READ, endpoints::getPayRun, PARTIAL);
-        addPost("/v1/pay-runs/{pay_run_id}/cancel", CLIENT_WRITE, endpoints::cancelPayRun);
+        addPost("/v1/pay-runs/{pay_run_id}/cancel", CLIENT_WRITE, endpoints::cancelPayRun, "allow_unknown");
     }
 
     private void addManifestRoutes(ManifestEndpoints endpoints) {

@@ -97,7 +97,13 @@ final class ShardRules {
                         "Payments wait for reconciliation.",
                         "See what it waits for: payoutdb ledger list --open");
             }
-            if (status.getOutboxPaused()) {
+            if (status.getAwaitsLostOrders()) {
+                addProblem(
+                        shard,
+                        "outbox_paused",
+                        "Nothing is paid, because a restore or forced failover may have lost cancellations, write-offs and pauses.",
+                        "Run the later payrolls again, and repeat those orders. A resume states that you have, and pays all that is pending. See docs/backups.md.");
+            } else if (status.getOutboxPaused()) {
                 addProblem(
                         shard,
                         "outbox_paused",

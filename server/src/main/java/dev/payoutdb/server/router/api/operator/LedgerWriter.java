@@ -69,6 +69,7 @@ final class LedgerWriter {
             writeAttribution(json, "fence_confirmed_by", ledger.getFenceConfirmedBy());
             json.writeBooleanField("receipts_read", ledger.getReceiptsRead());
             json.writeBooleanField("claims_rebuilt", ledger.getClaimsRebuilt());
+            json.writeBooleanField("awaits_resume", ledger.getAwaitsResume());
             writeStrings(json, "withheld_accounts", ledger.getWithheldAccountIdsList());
         });
     }

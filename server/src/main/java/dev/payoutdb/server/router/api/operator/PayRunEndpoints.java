@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Problem;
+import dev.payoutdb.server.router.api.http.ProblemCode;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.Optional;
@@ -38,14 +39,13 @@ public final class PayRunEndpoints {
 
     public void cancelPayRun(Exchange exchange) throws InvalidPayoutException {
         PayRunCalls calls = new PayRunCalls(client, exchange);
+        boolean allowsUnknown = exchange.getQuery().getBoolean("allow_unknown");
         OperatorRequest.readAttribution(exchange, attribution -> {
-            Future<ShardReplies<PayRunReply>> cancellation = refuseUnknownPayRun(calls)
-                    .compose(_ -> ShardReplies.askAllShards(
-                            client,
-                            shard -> calls.sendRequest(
-                                    shard,
-                                    PayRunRequest.newBuilder().setCancel(attribution),
-                                    CANCELLATION_TIMEOUT_MS)));
+            Future<Void> check = allowsUnknown ? Future.succeededFuture() : refuseUnknownPayRun(calls);
+            Future<ShardReplies<PayRunReply>> cancellation = check.compose(_ -> ShardReplies.askAllShards(
+                    client,
+                    shard -> calls.sendRequest(
+                            shard, PayRunRequest.newBuilder().setCancel(attribution), CANCELLATION_TIMEOUT_MS)));
             exchange.continueAfter(cancellation, shards -> {
                 Optional<Problem> problem =
                         shards.findProblem("the pay run is stopped only on the others. Send the request again");
@@ -57,20 +57,24 @@ public final class PayRunEndpoints {
         });
     }
 
-    /** A mistyped ID must not look like a stopped run. The first shard that knows the run ends the wait. */
+    /** A mistyped ID must not look like a stopped run. The first shard that knows the run, or may have lost it, ends the wait. */
     private Future<Void> refuseUnknownPayRun(PayRunCalls calls) {
         Promise<Void> known = Promise.promise();
         ShardReplies.askAllShards(
                         client,
                         shard -> calls.readTotals(shard).onSuccess(reply -> {
-                            if (PayRunView.isKnown(reply)) {
+                            if (PayRunView.isKnown(reply) || reply.getAwaitsLostOrders()) {
                                 known.tryComplete();
                             }
                         }))
                 .onFailure(known::tryFail)
-                .onSuccess(shards ->
-                        known.tryFail(shards.findProblem("the pay run cannot be found, and nothing was cancelled")
-                                .orElseGet(PayRunView::createNotFound)));
+                .onSuccess(
+                        shards -> known.tryFail(
+                                shards.findProblem("the pay run cannot be found, and nothing was cancelled")
+                                        .orElseGet(
+                                                () -> new Problem(
+                                                        ProblemCode.NOT_FOUND,
+                                                        "No payout or manifest has this pay_run_id, so nothing was cancelled. If a restore or a forced failover lost the run, cancel it with allow_unknown."))));
         return known.future();
     }
 }

@@ -1,0 +1,75 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.workload.Cancellations;
+import java.util.List;
+
+/** A restore or a forced failover loses an acknowledged cancellation. */
+class LostOrdersTest extends ForcedScenario {
+    private Cancellations cancellations;
+
+    private PayoutRequest writeUnsentPayout() {
+        cancellations = new Cancellations(cluster, operator);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        PayoutRequest request = createRequest();
+        write(createSession(), request);
+        cluster.runFor(3_000);
+        return request;
+    }
+
+    private void cancelPayout(PayoutRequest request) {
+        assertThat(this.<Code>awaitResult(onResult -> cancellations.cancelPayout(request, onResult)))
+                .isEqualTo(Code.OK);
+    }
+
+    private void assertHeldUntilTheResume(PayoutRequest cancelled) {
+        setBankConnected(true);
+        // This resume precedes the sign-off, so it says nothing about the lost orders.
+        operator.setOutboxPaused(0, false);
+        signOffWithoutResume(0);
+        String otherKey = writePayout();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(bank.getReceipts()).isEmpty();
+        assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostOrders())
+                .isTrue();
+
+        cancelPayout(cancelled);
+        resumeOutbox(0);
+
+        awaitReceipts(List.of(otherKey));
+        cancellations.verifyFinalRow(awaitState(cancelled.getIdempotencyKey(), PayoutState.CANCELLED));
+        assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostOrders())
+                .isFalse();
+    }
+
+    @SeededTest
+    void holdsPayoutsAfterTheSignOffOfARestore(long seed) {
+        start(seed);
+        PayoutRequest request = writeUnsentPayout();
+        ShardBackup backup = ShardBackup.create(westReplica);
+        cancelPayout(request);
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(3_000);
+
+        assertHeldUntilTheResume(request);
+    }
+
+    @SeededTest
+    void holdsPayoutsAfterTheSignOffOfAForcedFailover(long seed) {
+        startWithOneRegion(seed, 1);
+        PayoutRequest request = writeUnsentPayout();
+        stallReplication();
+        cancelPayout(request);
+        loseEast();
+        forceFailover();
+
+        assertHeldUntilTheResume(request);
+    }
+}
