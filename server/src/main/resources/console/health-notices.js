@@ -31,6 +31,7 @@ const ACTIONS_BY_CODE = {
   site_declared_lost: createSitesLink,
   witness_filling: createSitesLink,
   witnesses_full: createSitesLink,
+  witness_disks_full: createSitesLink,
   process_unreachable: () => createLink('#/cluster', 'Processes'),
 };
 

@@ -179,9 +179,11 @@ final class WitnessShard {
                 .setIncarnation(incarnation)
                 .setStoreId(storage.getMetadata().getStoreId())
                 .setRound(append.getRound())
-                .setUsedCapacityPercent((int) (100 * capacity.computeUsedShare()));
+                .setSpace(capacity.computeSpace())
+                .setUsedCapacityPercent(capacity.computeUsedPercent());
         if (acceptGrant(append.getGrant())) {
             adoptHistory(history);
+            capacity.recordBacklog(shard, append.getBacklogCount());
             adoptMembership(append.getMembership());
             reply.setResult(appendChunks(append, reply));
         } else {
@@ -236,7 +238,7 @@ final class WitnessShard {
             storage.trimThrough(Math.min(append.getTrimPosition(), previous.getPosition()));
         }
 
-        if (append.getChunksCount() > 0 && reply.getUsedCapacityPercent() >= 100 && !append.getMayOverfill()) {
+        if (append.getChunksCount() > 0 && !capacity.acceptsChunks(append)) {
             reply.setLog(storage.getActiveLog().getSummary());
             return Result.FULL;
         }

@@ -127,6 +127,10 @@ public final class Machine {
         return storageFaults;
     }
 
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
     public SimulatedKeyValueStore getStore() {
         return store;
     }

@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, SimulatedFile> visibleFiles = new TreeMap<>();
     private final NavigableMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedDirectoryChanges = new ArrayList<>();
+    private long capacityBytes = USABLE_BYTES;
 
     public SimulatedDisk(SeededRandom random, StorageFaults faults) {
         this.random = random;
@@ -74,7 +75,20 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public long getUsableBytes() {
-        return faults.isFull() ? 0 : USABLE_BYTES;
+        return faults.isFull() ? 0 : Math.max(0, capacityBytes - computeUsedBytes());
+    }
+
+    /** Limits the disk's size. The zeros at the end of a file take no space, as in a sparse file. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    private long computeUsedBytes() {
+        return capacityBytes == USABLE_BYTES
+                ? 0
+                : visibleFiles.values().stream()
+                        .mapToLong(SimulatedFile::getUsedSize)
+                        .sum();
     }
 
     public void cutPower() {
@@ -162,6 +176,10 @@ public final class SimulatedDisk implements Disk {
             file.write(Math.toIntExact(offset), bytes);
             if (fails) {
                 throw faults.createError("no space left for file=" + name);
+            }
+            if (computeUsedBytes() > capacityBytes) {
+                throw new UncheckedIOException(
+                        new IOException("file=%s exceeds capacityBytes=%d".formatted(name, capacityBytes)));
             }
         }
 

@@ -3,16 +3,25 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.SimulatedDisk;
 import dev.payoutdb.simulation.runtime.Site;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What witnesses keep for followers that lag, and how they fill up and regain their space. */
 class WitnessSpaceTest extends Scenario {
+    private static final long DISK_BYTES = 1_000_000;
+
     @SeededTest
     void acceptsWritesAgainWhenAnIdleShardsChunksLieInTheOldestSegments(long seed) {
         start(
@@ -115,6 +124,83 @@ class WitnessSpaceTest extends Scenario {
         awaitSignOff();
         stall.remove();
         awaitReceipts(List.of(writePayout()));
+    }
+
+    @SeededTest
+    void paysItsBacklogOnWitnessesWhoseDisksAreFull(long seed) {
+        startWithSmallDisks(seed);
+        stallReplication();
+        operator.setOutboxPaused(0, true);
+        List<String> keys = writeUntilRefused();
+
+        operator.setOutboxPaused(0, false);
+
+        awaitReceipts(keys);
+    }
+
+    @SeededTest
+    void stopsSendingAndStillFailsOverWhenOtherFilesTakeTheReserve(long seed) {
+        startWithSmallDisks(seed);
+        PacketFilter stall = stallReplication();
+        operator.setOutboxPaused(0, true);
+        List<String> keys = writeUntilRefused();
+        for (Machine witness : cluster.getMachines(ProcessKind.WITNESS)) {
+            SimulatedDisk disk = witness.getDisk();
+            disk.setCapacityBytes(DISK_BYTES - disk.getUsableBytes() + 290_000);
+        }
+        cluster.runFor(1_000);
+
+        operator.setOutboxPaused(0, false);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(firstPrimary.listConditionCodes()).contains("witness_disks_full");
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(keys).allMatch(key -> bank.findReceipt(key) == null);
+
+        stall.remove();
+        awaitReceipts(keys);
+    }
+
+    @SeededTest
+    void sendsNoChunksToAFullWitnessThatCommitsDoNotNeed(long seed) {
+        start(seed, createEagerTrimming());
+        Machine east = getWitness(Site.EAST);
+        east.setTopology(TopologyEdits.setSetting(cluster.getTopology(), Setting.WITNESS_CAPACITY_BYTES, 10_000));
+        stallReplication();
+        writePayouts(50);
+
+        List<Packet> appends = recordPackets(matchTo(east, MessageCase.WITNESS_APPEND));
+        writePayouts(5);
+
+        assertThat(appends)
+                .isNotEmpty()
+                .allMatch(append -> append.envelope().getWitnessAppend().getChunksCount() == 0);
+    }
+
+    private void startWithSmallDisks(long seed) {
+        start(seed, createEagerTrimming().set(Setting.LOG_SEGMENT_BYTES, 8_192).set(Setting.PAGE_BYTES, 8_192));
+        cluster.getMachines(ProcessKind.WITNESS)
+                .forEach(witness -> witness.getDisk().setCapacityBytes(DISK_BYTES));
+    }
+
+    /** Returns the keys that are acknowledged until the witnesses are full. */
+    private List<String> writeUntilRefused() {
+        List<String> keys = new ArrayList<>();
+        while (true) {
+            List<PayoutRequest> requests =
+                    Stream.generate(this::createRequest).limit(50).toList();
+            this.<List<Result<WrittenPayout>>>awaitResult(
+                    onResults -> createSession().writePayouts(requests, onResults));
+            List<String> acknowledged = requests.stream()
+                    .map(PayoutRequest::getIdempotencyKey)
+                    .filter(clients.getWrites()::isAcknowledged)
+                    .toList();
+            keys.addAll(acknowledged);
+            if (acknowledged.size() < requests.size()) {
+                assertThat(keys).hasSizeGreaterThan(500);
+                return keys;
+            }
+        }
     }
 
     private void stallReplicas() {

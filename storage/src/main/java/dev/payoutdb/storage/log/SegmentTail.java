@@ -81,8 +81,13 @@ final class SegmentTail implements SegmentScanner.Visitor {
             file.write(lastWriteOffset, lastWrite.flip());
         }
 
-        // The zeros are durable before any new write, so intact entries behind a torn one can never join the journal.
-        SegmentWriter.writeZeros(file, nextOffset, Math.max(fileSize, nextOffset + SegmentWriter.RESERVE_BYTES));
+        // A torn entry's size must be erased before the truncation is durable, or the file would look truncated.
+        long reserveEndOffset = nextOffset + SegmentWriter.RESERVE_BYTES;
+        SegmentWriter.writeZeros(file, nextOffset, reserveEndOffset);
+        file.sync();
+        // Intact entries behind a torn one must never join the journal. Overwriting them would need space on a full
+        // disk.
+        file.truncate(reserveEndOffset);
         file.sync();
         return nextOffset;
     }

@@ -23,6 +23,8 @@ final class SegmentWriter {
     /** An fdatasync within the file's size needs no file system journal commit. See journal/log-storage.md. */
     private static final int PREALLOCATION_BYTES = 256 << 10;
 
+    private static final int MIN_USABLE_BYTES_FOR_PREALLOCATION = 4 * PREALLOCATION_BYTES;
+
     private static final ByteBuffer ZEROS = ByteBuffer.allocate(PREALLOCATION_BYTES);
 
     private final Disk disk;
@@ -115,6 +117,8 @@ final class SegmentWriter {
         long targetSize = endOffset + RESERVE_BYTES + extensionBytes;
         allocatedBytes = Math.max(allocatedBytes, endOffset);
         if ((isSparse ? fileSize : allocatedBytes) < targetSize - extensionBytes / 2) {
+            // An almost full disk needs its space for the entries that permit a trim.
+            isSparse = isSparse || disk.getUsableBytes() < MIN_USABLE_BYTES_FOR_PREALLOCATION;
             writeZeros(segment.getFile(), isSparse ? targetSize - 1 : allocatedBytes, targetSize);
             allocatedBytes = isSparse ? allocatedBytes : targetSize;
             fileSize = Math.max(fileSize, targetSize);

@@ -23,7 +23,9 @@ final class CrashingDisk implements Disk {
     int readCount;
     long readByteCount;
     int writeCount;
+    long writtenByteCount;
     int syncCount;
+    long usableBytes = Long.MAX_VALUE;
 
     /** Makes one later operation that changes the disk fail, after {@code operationCount} have succeeded. */
     void failAfter(int operationCount) {
@@ -102,7 +104,7 @@ final class CrashingDisk implements Disk {
 
     @Override
     public long getUsableBytes() {
-        return Long.MAX_VALUE;
+        return usableBytes;
     }
 
     private final class MemoryFile implements DiskFile {
@@ -139,6 +141,7 @@ final class CrashingDisk implements Disk {
         public void write(long offset, ByteBuffer source) {
             countOperation();
             writeCount++;
+            writtenByteCount += source.remaining();
             if (offset + source.remaining() > content.length) {
                 content = Arrays.copyOf(content, (int) offset + source.remaining());
             }

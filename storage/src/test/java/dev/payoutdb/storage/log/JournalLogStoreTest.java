@@ -58,6 +58,22 @@ class JournalLogStoreTest {
     }
 
     @Test
+    void opensAndTrimsOnAnAlmostFullDiskWithoutAllocatingItsExtension() {
+        LogStore store = JournalLogStore.open(disk, loop, 32 << 20);
+        appendChunk(store.getLog(0), 100_000);
+        store.close();
+        disk.usableBytes = 8_192;
+        disk.writtenByteCount = 0;
+
+        LogStore reopened = JournalLogStore.open(disk, loop, 32 << 20);
+        reopened.getLog(0).trimThrough(1);
+        syncStore(reopened);
+
+        assertThat(reopened.getDamageCount()).isZero();
+        assertThat(disk.writtenByteCount).isLessThan(disk.usableBytes);
+    }
+
+    @Test
     void boundsUnsyncedBytesWhenLoopNeverRuns() {
         ShardLog log = JournalLogStore.open(disk, loop, 4 << 20).getLog(0);
         List<LogChunk> chunks = new ArrayList<>();

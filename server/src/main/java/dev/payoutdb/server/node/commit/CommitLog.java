@@ -6,8 +6,11 @@ import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.WitnessSpace;
 import dev.payoutdb.core.runtime.CoalescingTimer;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.StateListener;
@@ -73,7 +76,19 @@ public final class CommitLog implements StateListener {
 
     public void start() {
         context.listen(scope, this);
+        scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
         quorum.start(() -> runWaiters(roundWaiters, quorum.getConfirmedRound()));
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        if (!acceptsBatches()) {
+            sink.add(
+                    "witness_disks_full",
+                    Severity.CRITICAL,
+                    "shard " + context.shard(),
+                    "Pending payouts wait, because the witnesses' disks are almost full.",
+                    "Restore the lagging region, add disk space, or declare the region lost: payoutdb site declare-lost");
+        }
     }
 
     public long getEpoch() {
@@ -99,6 +114,11 @@ public final class CommitLog implements StateListener {
     /** Returns whether clients may add records. On full witnesses, only recovery and the outbox may. */
     public boolean acceptsWrites() {
         return !isOverloaded() && !quorum.isFull();
+    }
+
+    /** Returns whether the witnesses' disks have room for a new batch and its outcome. */
+    public boolean acceptsBatches() {
+        return !quorum.lacksSpace(WitnessSpace.SPACE_FOR_BATCHES);
     }
 
     /** Appends a record that has no body, and returns its position. */

@@ -6,11 +6,14 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.MembershipVersion;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.WitnessAppend;
+import dev.payoutdb.core.proto.WitnessAppendOrBuilder;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessAppendReply.Result;
 import dev.payoutdb.core.proto.WitnessMember;
+import dev.payoutdb.core.proto.WitnessSpace;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.server.protocol.WitnessSpaces;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +22,7 @@ import java.util.Deque;
 public final class WitnessLink {
     private static final long UNREACHABLE_POSITION = Long.MAX_VALUE;
     private static final long REACHABLE_TIMEOUT_MS = 1_000;
+    private static final long REFUSAL_BACKOFF_MS = 500;
     private static final int WINDOW_PAGES = 16;
 
     private record InFlight(long sequence, int byteCount) {}
@@ -48,6 +52,9 @@ public final class WitnessLink {
     private boolean behindBase;
 
     private int usedCapacityPercent;
+    private WitnessSpace space = WitnessSpace.SPACE_FOR_PAYOUTS;
+    private long refusedAtMs = ShardContext.NEVER_MS;
+
     private long lastReplyAtMs;
     private boolean hasReplied;
     private boolean fenced;
@@ -111,8 +118,8 @@ public final class WitnessLink {
         return usedCapacityPercent;
     }
 
-    boolean isFull() {
-        return usedCapacityPercent >= 100;
+    boolean hasSpace(WitnessSpace needed) {
+        return space.compareTo(needed) <= 0;
     }
 
     long getMatchedPosition() {
@@ -138,14 +145,21 @@ public final class WitnessLink {
                 .build();
     }
 
-    /** Returns whether there are chunks to send, and room for them. */
-    boolean canSendChunks() {
+    /** Returns whether there are chunks to send, and room for them, in an append with the flags of {@code append}. */
+    boolean canSendChunks(WitnessAppendOrBuilder append) {
         return sentPosition < context.getLog().getEnd().getPosition()
+                && WitnessSpaces.acceptsChunks(space, append)
+                // Below that, even the chunks of an epoch start may not fit.
+                && (hasSpace(WitnessSpace.SPACE_FOR_OUTCOMES) || !hasJustRefusedChunks())
                 && !behindBase
                 && !fenced
                 && !isSilent()
                 && !isNextChunkDamaged()
                 && inFlightBytes < (long) WINDOW_PAGES * context.getPageBytes();
+    }
+
+    boolean hasJustRefusedChunks() {
+        return context.getMonotonicMs() - refusedAtMs < REFUSAL_BACKOFF_MS;
     }
 
     private boolean isNextChunkDamaged() {
@@ -164,7 +178,7 @@ public final class WitnessLink {
         if (!readmitted || !reportedVersion.equals(registration.getMembership().getVersion())) {
             append.setMembership(registration.getMembership());
         }
-        if (canSendChunks()) {
+        if (canSendChunks(append)) {
             int byteCount = 0;
             for (LogChunk chunk : log.read(sentPosition, log.getEnd().getPosition(), context.getPageBytes())) {
                 LogChunk sent = chunk.getFirstPosition() <= bodyPosition ? chunk : Protos.stripBodies(chunk);
@@ -205,6 +219,10 @@ public final class WitnessLink {
         hasReplied = true;
         lastReplyAtMs = context.getMonotonicMs();
         usedCapacityPercent = reply.getUsedCapacityPercent();
+        space = reply.getSpace();
+        if (reply.getResult() == Result.FULL) {
+            refusedAtMs = lastReplyAtMs;
+        }
         while (!inFlight.isEmpty() && inFlight.getFirst().sequence() <= sequence) {
             inFlightBytes -= inFlight.removeFirst().byteCount();
         }

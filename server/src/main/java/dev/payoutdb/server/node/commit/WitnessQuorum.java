@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessMember;
 import dev.payoutdb.core.proto.WitnessMembership;
+import dev.payoutdb.core.proto.WitnessSpace;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
@@ -178,9 +179,14 @@ public final class WitnessQuorum {
 
     /** Returns whether a commit needs a witness that is full. */
     boolean isFull() {
-        return links.stream().anyMatch(WitnessLink::isFull)
+        return lacksSpace(WitnessSpace.SPACE_FOR_PAYOUTS);
+    }
+
+    /** Returns whether a commit needs a witness with less space than {@code needed}. */
+    boolean lacksSpace(WitnessSpace needed) {
+        return links.stream().anyMatch(link -> !link.hasSpace(needed))
                 && links.stream()
-                                .filter(link -> link.isReachable() && !link.isFenced() && !link.isFull())
+                                .filter(link -> link.isReachable() && !link.isFenced() && link.hasSpace(needed))
                                 .count()
                         < 2;
     }
@@ -221,7 +227,7 @@ public final class WitnessQuorum {
     }
 
     private void sendBacklog(WitnessLink link) {
-        while (link.canSendChunks()) {
+        while (link.canSendChunks(createSpaceFlags())) {
             sendAppend(link);
         }
     }
@@ -234,15 +240,21 @@ public final class WitnessQuorum {
         link.send(createAppend(link), withBodies ? Long.MAX_VALUE : wholeRecordPosition);
     }
 
-    private WitnessAppend.Builder createAppend(WitnessLink link) {
+    private WitnessAppend.Builder createSpaceFlags() {
         return WitnessAppend.newBuilder()
+                .setMayOverfill(isFull())
+                .setStartsEpoch(context.getLog().getCommittedPosition() < epochStartPosition);
+    }
+
+    private WitnessAppend.Builder createAppend(WitnessLink link) {
+        return createSpaceFlags()
                 .setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
                 .setCommittedPosition(context.getLog().getCommittedPosition())
                 .setRound(round)
                 .setWitnessGroup(
                         context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
-                .setMayOverfill(isFull())
+                .setBacklogCount(context.getState().getHeader().getPendingCount())
                 .setCompletedHeartbeat(completedHeartbeat)
                 .setHeartbeatDurationMs(heartbeatDurationMs)
                 .setOperationCount(context.loadCounter().getOperationCount())

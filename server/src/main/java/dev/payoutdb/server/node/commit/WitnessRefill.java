@@ -54,7 +54,7 @@ final class WitnessRefill {
         }
         if (retention.getReplicatedPosition() >= context.getLog().getBase().getPosition()) {
             skipToBase();
-        } else {
+        } else if (!link.hasJustRefusedChunks()) {
             running = true;
             new SourceSearch(targetLog).start();
         }

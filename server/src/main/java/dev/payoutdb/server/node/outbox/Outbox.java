@@ -127,7 +127,7 @@ public final class Outbox implements StateListener {
     }
 
     private void appendBatches() {
-        if (queue.isEmpty() || draining) {
+        if (queue.isEmpty() || draining || !commitLog.acceptsBatches()) {
             return;
         }
         // A new provider may have receipts of an earlier system.
