@@ -297,7 +297,7 @@ paths:
       tags: [operations]
       summary: Record that up to 10,000 failed payouts need no replacement
       description: >-
-        Not atomic. They keep their state, and are no longer owed.
+        Not atomic. They keep their state, are no longer owed, and can no longer be replaced.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
@@ -317,7 +317,7 @@ paths:
       summary: Pay a cancelled, declined or returned payout again
       description: >-
         The replacement has the stored request, under a key that is derived from the original's. So it is safe to
-        repeat.
+        repeat. It gets 409 if the bank may have paid the payout, if that is written off, or if its pay run is cancelled.
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'
@@ -417,8 +417,8 @@ paths:
       tags: [pay-runs]
       summary: Stop a pay run permanently
       description: >-
-        It cancels the unsent payouts, and all that arrive or return to the outbox later. It is safe to repeat. A 503
-        names the shards that may not have stopped. A run without a payout or a manifest gets 404, except while a shard
+        It cancels the unsent payouts, and all that arrive or return to the outbox later. It writes off those that an
+        operator has resolved as cancelled. It is safe to repeat. A 503 names the shards that may not have stopped. A run without a payout or a manifest gets 404, except while a shard
         waits for the repetition of the orders that a restore or a forced failover lost.
       parameters:
         - $ref: '#/components/parameters/PayRunId'

@@ -15,6 +15,14 @@ async function postSingleItem(path, body) {
 const createConfirmationField = () =>
   createTextField('bank_confirmation', "The bank's confirmation, such as a case number");
 
+const RECEIVED_OPTIONS = [
+  ['paid', 'Paid'],
+  ['declined', 'Declined'],
+];
+
+/** Only an operator's record says so. Such a payout is resolved again, as cancelled, before it is replaced. */
+const isDeclinedWithoutReceipt = ({ state, receipt_id }) => state === 'declined' && !receipt_id;
+
 function openResolveDialog(payout, onChange) {
   const isUnsent = payout.state === 'pending';
   openActionDialog({
@@ -27,8 +35,7 @@ function openResolveDialog(payout, onChange) {
     fields: [
       createSelectField('state', 'What the bank confirmed', [
         ['', 'Choose…'],
-        ['paid', 'Paid'],
-        ['declined', 'Declined'],
+        ...(isDeclinedWithoutReceipt(payout) ? [] : RECEIVED_OPTIONS),
         ['cancelled', 'Not received, never to be paid'],
       ]),
       isUnsent && createCheckbox('paid_elsewhere', 'true', 'The worker was paid outside payoutdb'),
@@ -99,7 +106,10 @@ const ACTIONS = [
   {
     label: 'Resolve',
     open: openResolveDialog,
-    isAllowed: ({ state, gap }) => state === 'uncertain' || (state === 'pending' && gap?.status === 'unresolved'),
+    isAllowed: (payout) =>
+      payout.state === 'uncertain' ||
+      (payout.state === 'pending' && payout.gap?.status === 'unresolved') ||
+      (isDeclinedWithoutReceipt(payout) && needsReplacement(payout)),
   },
   {
     label: 'Stop',
@@ -120,7 +130,7 @@ const ACTIONS = [
       needsReason: false,
       path: '/v1/payout-reissues',
     }),
-    isAllowed: (payout) => needsReplacement(payout) && payout.destination,
+    isAllowed: (payout) => needsReplacement(payout) && !isDeclinedWithoutReceipt(payout) && payout.destination,
   },
   {
     label: 'Write off',

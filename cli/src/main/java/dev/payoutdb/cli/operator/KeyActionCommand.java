@@ -2,7 +2,6 @@ package dev.payoutdb.cli.operator;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
@@ -63,6 +62,11 @@ abstract class KeyActionCommand extends OperatorCommand {
             description = "An export, or any CSV file with the column idempotency_key.")
     private @Nullable Path keyFile;
 
+    @Option(
+            names = "--allow-partial-export",
+            description = "Accept an export that lacks its closing rows, as after copying some of its rows.")
+    private boolean allowsPartialExport;
+
     @Mixin
     private CsvOptions csv;
 
@@ -74,6 +78,8 @@ abstract class KeyActionCommand extends OperatorCommand {
 
     @Mixin
     private ConfirmationOption confirmation;
+
+    private int exitCode = ExitCodes.OK;
 
     /** {@code result} is the past tense of the action, or an error's code. */
     record KeyResult(String idempotencyKey, String result, String detail) {}
@@ -94,6 +100,11 @@ abstract class KeyActionCommand extends OperatorCommand {
 
     /** Returns the payouts that the command's own options select, if any of those is given. */
     Optional<Stream<Payout>> selectPayouts(PayoutdbClient client) {
+        return Optional.empty();
+    }
+
+    /** Returns why the command must not act on {@code payout}, which has changed since its row was exported. */
+    Optional<String> findStaleRowRefusal(Payout payout) {
         return Optional.empty();
     }
 
@@ -141,6 +152,9 @@ abstract class KeyActionCommand extends OperatorCommand {
                         confirmation.isConfirmed,
                         getQuestionFormat().formatted(Text.formatCount(selectedCount)),
                         "yes");
+            }
+            // An empty selection has a report too, so that an earlier one is not taken for it.
+            if (!isDryRun) {
                 try (Progress progress = terminal.startProgress("Sending", selectedCount)) {
                     actOnKeys(
                             client,
@@ -154,7 +168,7 @@ abstract class KeyActionCommand extends OperatorCommand {
                 }
             }
             printReport(report, terminal);
-            return report.failures().isEmpty() ? ExitCodes.OK : ExitCodes.ATTENTION;
+            return exitCode;
         }
     }
 
@@ -168,21 +182,27 @@ abstract class KeyActionCommand extends OperatorCommand {
                         == 1,
                 "Select the payouts in exactly one way, such as KEY or --file");
         selection.ifPresent(payouts -> payouts.forEach(payout -> consumer.accept(payout.idempotencyKey(), payout)));
-        List<String> batch = new ArrayList<>(keys);
+        lookUpKeys(client, keys, consumer);
         if (keyFile != null) {
-            try (CsvInput input = new CsvInput(keyFile, csv, List.of(KeyColumn.NAME))) {
-                for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
-                    if (!KeyColumn.isExportTrailer(row)) {
-                        batch.add(KeyColumn.readKey(row));
-                    }
-                    if (batch.size() == BATCH_SIZE) {
-                        lookUpKeys(client, batch, consumer);
-                        batch.clear();
-                    }
-                }
-            }
+            KeyFile.readRows(keyFile, csv, allowsPartialExport, BATCH_SIZE, rows -> {
+                Iterator<KeyFile.Row> remaining = rows.iterator();
+                lookUpKeys(client, Lists.transform(rows, KeyFile.Row::idempotencyKey), (key, payout) -> {
+                    checkVersion(remaining.next(), payout);
+                    consumer.accept(key, payout);
+                });
+            });
         }
-        lookUpKeys(client, batch, consumer);
+    }
+
+    private void checkVersion(KeyFile.Row row, @Nullable Payout payout) {
+        if (payout != null && row.isStale(payout.version())) {
+            findStaleRowRefusal(payout).ifPresent(refusal -> {
+                throw new CommandException(
+                        ExitCodes.ATTENTION,
+                        "%s: %s Export the payouts again. Nothing was changed."
+                                .formatted(payout.idempotencyKey(), refusal));
+            });
+        }
     }
 
     private static void lookUpKeys(
@@ -225,6 +245,9 @@ abstract class KeyActionCommand extends OperatorCommand {
                 KeyResult row = error == null
                         ? describeSuccess(roundKeys.next(), result.getOrThrow())
                         : new KeyResult(roundKeys.next(), error.code(), error.detail());
+                if (error != null) {
+                    exitCode = Math.max(exitCode, error.isTransient() ? ExitCodes.UNAVAILABLE : ExitCodes.ATTENTION);
+                }
                 report.counts().merge(row.result(), 1L, Long::sum);
                 List<KeyResult> shown = error == null ? report.successes() : report.failures();
                 if (shown.size() < MAX_SHOWN_COUNT) {

@@ -37,7 +37,7 @@ public final class ReissueCommand extends KeyActionCommand {
 
     @Override
     String getQuestionFormat() {
-        return "Reissue %s payouts? Those that are paid or may still be paid are refused.";
+        return "Reissue %s payouts? Those that may be paid, are written off or are in a cancelled run are refused.";
     }
 
     @Override
@@ -51,6 +51,13 @@ public final class ReissueCommand extends KeyActionCommand {
                 idempotencyKey,
                 payout.replayed() ? "already_reissued" : "reissued",
                 "as %s, which is %s".formatted(payout.idempotencyKey(), payout.state()));
+    }
+
+    @Override
+    Optional<String> findStaleRowRefusal(Payout payout) {
+        return payout.cancellation() != null && payout.replacedBy() == null
+                ? Optional.of("The payout was cancelled on request, and has changed since the export.")
+                : Optional.empty();
     }
 
     @Override

@@ -2,9 +2,11 @@ package dev.payoutdb.cli.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.csv.OptionalColumns;
 import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.SpillPartitions;
 import dev.payoutdb.client.model.PayoutState;
@@ -22,8 +24,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,23 +59,22 @@ final class ResolutionFile {
     private static final List<String> USED_COLUMNS =
             List.of("idempotency_key", "version", "resolve_as", "bank_confirmation");
 
-    /** The export's columns that describe the payout. */
-    private static final Set<String> DESCRIPTIVE_COLUMNS = Set.of(
-            "account_id",
-            "amount",
-            "currency",
-            "receipt_id",
-            "holder_name",
-            "account_number",
-            "reference",
-            "ledger_ids",
-            "sources",
-            "shard",
-            "created_at");
+    /** The columns that must agree with the stored payout. */
+    private static final List<String> COMPARED_COLUMNS = List.of("amount", "currency", "account_number");
 
-    /** The values that an export of open payouts has in its columns {@code state} and {@code status}. */
-    private static final Set<String> OPEN_STATES =
-            Set.of("pending", "uncertain", "recovered", "reconstructed", "unresolved");
+    private static final int MAX_COMPARED_LENGTH = 100;
+
+    /** The columns of any file that describe the payout. */
+    private static final Set<String> DESCRIPTIVE_COLUMNS =
+            Set.of("account_id", "holder_name", "reference", "created_at", "pay_run_id");
+
+    /** The further columns of an export that describe the payout. */
+    private static final Set<String> EXPORT_COLUMNS =
+            Set.of("ledger_ids", "sources", "shard", "replaces", "replaced_by", "conflict", "owed", "write_off");
+
+    /** The values that an export of open payouts has in these columns. From a bank, {@code pending} is an answer. */
+    private static final Map<String, Set<String>> EXPORTED_VALUES_BY_COLUMN = Map.of(
+            "state", Set.of("pending", "uncertain"), "status", Set.of("recovered", "reconstructed", "unresolved"));
 
     private static final Map<String, PayoutState> STATES_BY_ANSWER = Map.of(
             "paid",
@@ -111,13 +114,16 @@ final class ResolutionFile {
     @Mixin
     CsvOptions csv;
 
-    /** Passes on one resolution for each key that has an answer, and returns the number of rows without one. */
-    long readResolutions(Consumer<Resolution> consumer) throws IOException {
+    /** Passes on one answer for each key that has one, and returns the number of rows without one. */
+    long readResolutions(Consumer<BankAnswer> consumer) throws IOException {
         long skippedCount = 0;
         try (CsvInput input = new CsvInput(path, csv, List.of("idempotency_key"));
-                SpillPartitions<Resolution> partitions =
-                        new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, CODEC)) {
-            List<String> unusedColumns = input.listUnusedColumns(USED_COLUMNS);
+                SpillPartitions<BankAnswer> partitions =
+                        new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, BankAnswer.CODEC)) {
+            List<String> comparedColumns = OptionalColumns.removeIgnored(COMPARED_COLUMNS, csv);
+            List<String> unusedColumns =
+                    input.listUnusedColumns(Stream.concat(USED_COLUMNS.stream(), comparedColumns.stream())
+                            .toList());
             List<String> unknownColumns = unusedColumns.stream()
                     .filter(column -> !DESCRIPTIVE_COLUMNS.contains(column))
                     .toList();
@@ -131,46 +137,61 @@ final class ResolutionFile {
                     continue;
                 }
                 try {
-                    Resolution resolution = parseRow(row, unknownColumns);
-                    if (resolution == null) {
+                    BankAnswer answer = parseRow(row, unknownColumns, comparedColumns);
+                    if (answer == null) {
                         skippedCount++;
                     } else {
-                        partitions.append(resolution.idempotencyKey(), resolution);
+                        partitions.append(answer.resolution().idempotencyKey(), answer);
                     }
                 } catch (InvalidRowException error) {
                     throw input.createError(
                             "row %d: %s. Nothing was changed.".formatted(row.number(), error.getMessage()));
                 }
             }
-            for (SpillFile<Resolution> partition : partitions.getPartitions()) {
+            for (SpillFile<BankAnswer> partition : partitions.getPartitions()) {
                 mergeRepeatedKeys(partition, input).forEach(consumer);
             }
         }
         return skippedCount;
     }
 
-    private static Iterable<Resolution> mergeRepeatedKeys(SpillFile<Resolution> partition, CsvInput input)
+    private static Iterable<BankAnswer> mergeRepeatedKeys(SpillFile<BankAnswer> partition, CsvInput input)
             throws IOException {
-        Map<String, Resolution> resolutionsByKey = new LinkedHashMap<>();
-        for (Resolution resolution : partition.readNext(Integer.MAX_VALUE)) {
-            Resolution earlier = resolutionsByKey.putIfAbsent(resolution.idempotencyKey(), resolution);
-            if (earlier != null && earlier.state() != resolution.state()) {
+        Map<String, BankAnswer> answersByKey = new LinkedHashMap<>();
+        for (BankAnswer answer : partition.readNext(Integer.MAX_VALUE)) {
+            Resolution resolution = answer.resolution();
+            BankAnswer earlier = answersByKey.putIfAbsent(resolution.idempotencyKey(), answer);
+            if (earlier == null) {
+                continue;
+            }
+            if (earlier.resolution().state() != resolution.state()) {
                 throw input.createError("the key %s has two answers, %s and %s. Nothing was changed."
-                        .formatted(resolution.idempotencyKey(), earlier.state(), resolution.state()));
+                        .formatted(
+                                resolution.idempotencyKey(),
+                                earlier.resolution().state(),
+                                resolution.state()));
+            }
+            if (resolution.state() == PayoutState.PAID && earlier.rowHash() != answer.rowHash()) {
+                throw input.createError(
+                        "the key %s is paid in two different rows, so the bank may have paid it twice. Ask the bank, and keep one row. Nothing was changed."
+                                .formatted(resolution.idempotencyKey()));
             }
         }
-        return resolutionsByKey.values();
+        return answersByKey.values();
     }
 
-    private @Nullable Resolution parseRow(CsvInput.Row row, List<String> unknownColumns) throws InvalidRowException {
+    private @Nullable BankAnswer parseRow(CsvInput.Row row, List<String> unknownColumns, List<String> comparedColumns)
+            throws InvalidRowException {
         row.checkCellCount();
         String answer = row.getCell("resolve_as");
+        String exportedState = "";
         if (answer.isEmpty()) {
             if (defaultAnswer.isEmpty()) {
                 return null;
             }
-            checkForMisplacedAnswer(row, unknownColumns);
             answer = defaultAnswer;
+            checkForMisplacedAnswer(row, unknownColumns, parseAnswer(answer));
+            exportedState = unknownColumns.contains("state") ? row.getCell("state") : "";
         }
         PayoutState state = parseAnswer(answer);
         String confirmation =
@@ -185,18 +206,33 @@ final class ResolutionFile {
         } catch (InvalidPayoutException error) {
             throw new InvalidRowException(requireNonNull(error.getMessage()));
         }
-        return new Resolution(key, state, parseVersion(row), confirmation);
+        UnaryOperator<String> comparedCell = column ->
+                comparedColumns.contains(column) ? Ascii.truncate(row.getCell(column), MAX_COMPARED_LENGTH, "") : "";
+        return new BankAnswer(
+                new Resolution(key, state, parseVersion(row), confirmation),
+                comparedCell.apply("amount"),
+                comparedCell.apply("currency"),
+                comparedCell.apply("account_number"),
+                exportedState,
+                row.cells().hashCode());
     }
 
     /** {@code --as} must not override an answer that is in a column which this command does not read. */
-    private static void checkForMisplacedAnswer(CsvInput.Row row, List<String> unknownColumns)
+    private static void checkForMisplacedAnswer(CsvInput.Row row, List<String> unknownColumns, PayoutState state)
             throws InvalidRowException {
         for (int index = 0; index < row.cells().size(); index++) {
             String column = row.columns().get(index);
             String cell = row.cells().get(index).strip();
+            boolean isExported = KeyColumn.isOfExport(row)
+                    && (EXPORT_COLUMNS.contains(column)
+                            || EXPORTED_VALUES_BY_COLUMN
+                                    .getOrDefault(column, Set.of())
+                                    .contains(cell));
+            boolean isReceiptOfAnswer = column.equals("receipt_id") && state != PayoutState.CANCELLED;
             if ((column.isEmpty() || unknownColumns.contains(column))
                     && !cell.isEmpty()
-                    && !OPEN_STATES.contains(cell)) {
+                    && !isExported
+                    && !isReceiptOfAnswer) {
                 throw new InvalidRowException(
                         column.isEmpty()
                                 ? "column %d has no header, and may hold an answer that --as would override"
@@ -222,7 +258,7 @@ final class ResolutionFile {
         return state;
     }
 
-    private static long parseVersion(CsvInput.Row row) throws InvalidRowException {
+    static long parseVersion(CsvInput.Row row) throws InvalidRowException {
         if (!row.columns().contains("version")) {
             return CURRENT_VERSION;
         }

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.operator;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.PayoutLookup;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -73,7 +75,7 @@ final class ResolveCommand extends OperatorCommand {
     protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
             throws IOException, InterruptedException {
         checkUsage(isDryRun || !reason.isBlank(), "Missing required option: '--reason=TEXT'");
-        try (SpillFile<Resolution> answers = new SpillFile<>(ResolutionFile.CODEC);
+        try (SpillFile<BankAnswer> answers = new SpillFile<>(BankAnswer.CODEC);
                 SpillFile<Resolution> changes = new SpillFile<>(ResolutionFile.CODEC)) {
             long skippedCount = file.readResolutions(answer -> {
                 answers.append(answer);
@@ -83,7 +85,11 @@ final class ResolveCommand extends OperatorCommand {
                     answers,
                     terminal,
                     "Checking",
-                    batch -> planChanges(batch, findPayouts(client, batch), changes, terminal));
+                    batch -> planChanges(
+                            batch,
+                            findPayouts(client, Lists.transform(batch, BankAnswer::resolution)),
+                            changes,
+                            terminal));
             if (isDryRun) {
                 terminal.printNote("Dry run: nothing was changed. It would close: " + describePlan());
             } else if (!plannedSums.isEmpty()) {
@@ -106,8 +112,7 @@ final class ResolveCommand extends OperatorCommand {
         }
     }
 
-    private void processBatches(
-            SpillFile<Resolution> source, Terminal terminal, String label, Consumer<List<Resolution>> processor)
+    private <T> void processBatches(SpillFile<T> source, Terminal terminal, String label, Consumer<List<T>> processor)
             throws IOException, InterruptedException {
         try (Progress progress = terminal.startProgress(label, answerCount)) {
             Tasks.processBatches(() -> source.readNext(BATCH_SIZE), CONCURRENCY, batch -> {
@@ -119,11 +124,17 @@ final class ResolveCommand extends OperatorCommand {
 
     /** A payout that has the requested state already is no failure, so the command can be run again. */
     private synchronized void planChanges(
-            List<Resolution> answers, Map<String, Payout> payouts, SpillFile<Resolution> changes, Terminal terminal) {
-        for (Resolution answer : answers) {
+            List<BankAnswer> answers, Map<String, Payout> payouts, SpillFile<Resolution> changes, Terminal terminal) {
+        for (BankAnswer bankAnswer : answers) {
+            Resolution answer = bankAnswer.resolution();
             Payout payout = payouts.get(answer.idempotencyKey());
             if (payout == null) {
                 recordFailure(answer, "No payout has this key.", ExitCodes.ATTENTION, terminal);
+                continue;
+            }
+            Optional<String> mismatch = bankAnswer.findMismatch(payout);
+            if (mismatch.isPresent()) {
+                recordFailure(answer, mismatch.get(), ExitCodes.ATTENTION, terminal);
             } else if (payout.state() != answer.state()) {
                 String refusal = findRefusal(answer, payout);
                 if (refusal.isEmpty()) {
@@ -141,9 +152,14 @@ final class ResolveCommand extends OperatorCommand {
     }
 
     /** Returns why the shard would refuse {@code answer}, or an empty string. */
-    private static String findRefusal(Resolution answer, Payout payout) {
+    static String findRefusal(Resolution answer, Payout payout) {
         boolean isUnresolved = payout.gap() != null && payout.gap().status() == GapStatus.UNRESOLVED;
-        if (payout.state() != PayoutState.UNCERTAIN && !(payout.state() == PayoutState.PENDING && isUnresolved)) {
+        boolean cancelsRecordedDecline = answer.state() == PayoutState.CANCELLED
+                && payout.state() == PayoutState.DECLINED
+                && payout.receiptId() == null;
+        if (payout.state() != PayoutState.UNCERTAIN
+                && !(payout.state() == PayoutState.PENDING && isUnresolved)
+                && !cancelsRecordedDecline) {
             return "The payout is %s. Only an uncertain or unresolved one can be resolved.".formatted(payout.state());
         }
         return answer.expectedVersion() == ResolutionFile.CURRENT_VERSION

@@ -3,14 +3,19 @@ package dev.payoutdb.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Resolution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,14 +63,100 @@ class ResolutionFileTest {
                 .hasMessageContainingAll("lacks the column resolve_as", "resolved_as");
     }
 
+    @ParameterizedTest
+    @CsvSource({"Result,pending", "state,pending", "Status,uncertain", "receipt_id,r-17", "conflict,paid"})
+    void refusesToCancelBesideAnAnswerInTheBanksFile(String header, String cell) {
+        assertThatThrownBy(() -> readFile("idempotency_key,%s\nk,%s\n".formatted(header, cell), "--as=cancelled"))
+                .hasMessageContaining("--as would override");
+    }
+
+    @Test
+    void acceptsTheDescriptiveColumnsOfAnExport() throws IOException {
+        assertThat(readFile(
+                        "idempotency_key,version,status,state,pay_run_id,replaces,conflict,owed\nk,7,unresolved,pending,run,j,text,true\n",
+                        "--as=cancelled"))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1500.00;USD;000123456789;uncertain|",
+                "-1.500,00;usd;XXXX-6789;|",
+                ";;'****6789;|",
+                "15.00;USD;000123456789;|amount",
+                "1500.00;EUR;000123456789;|currency",
+                "1500.00;USD;000123456780;|account_number",
+                "1500.00;USD;000123456789;pending|state"
+            },
+            quoteCharacter = '"')
+    void comparesTheRowWithThePayout(String cells, @Nullable String expectedColumn) throws IOException {
+        String text = "idempotency_key;version;amount;currency;account_number;state\nk;7;%s\n".formatted(cells);
+        Payout payout = createPayout(PayoutState.UNCERTAIN, null);
+        Optional<String> mismatch = readAnswers(text, "--as=paid").getFirst().findMismatch(payout);
+        if (expectedColumn == null) {
+            assertThat(mismatch).isEmpty();
+        } else {
+            assertThat(mismatch.orElseThrow()).startsWith("The file has " + expectedColumn);
+            assertThat(readAnswers(text, "--as=paid", "--ignore-column=" + expectedColumn)
+                            .getFirst()
+                            .findMismatch(payout))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void refusesTwoPaymentsOfOneKey() {
+        assertThatThrownBy(() -> readFile("idempotency_key,resolve_as,Trace\nk,paid,1\nk,paid,2\n"))
+                .hasMessageContaining("paid in two different rows");
+    }
+
+    @Test
+    void cancelsADeclineOnlyIfNoReceiptProvesIt() {
+        Resolution answer = new Resolution("k", PayoutState.CANCELLED, 7, "case 1");
+        assertThat(ResolveCommand.findRefusal(answer, createPayout(PayoutState.DECLINED, null)))
+                .isEmpty();
+        assertThat(ResolveCommand.findRefusal(answer, createPayout(PayoutState.DECLINED, "receipt")))
+                .isNotEmpty();
+    }
+
+    private static Payout createPayout(PayoutState state, @Nullable String receiptId) {
+        return new Payout(
+                "k",
+                "account",
+                150_000,
+                "USD",
+                new Destination("011000015", "****6789", "Holder"),
+                null,
+                null,
+                null,
+                null,
+                state,
+                7,
+                receiptId,
+                Instant.EPOCH,
+                Instant.EPOCH,
+                new Payout.Commit(0, 1, 1),
+                "primary",
+                null,
+                null,
+                false,
+                false);
+    }
+
     private List<Resolution> readFile(String text, String... options) throws IOException {
+        return readAnswers(text, options).stream().map(BankAnswer::resolution).toList();
+    }
+
+    private List<BankAnswer> readAnswers(String text, String... options) throws IOException {
         Path path = Files.writeString(directory.resolve("answers.csv"), text);
-        List<Resolution> resolutions = new ArrayList<>();
+        List<BankAnswer> answers = new ArrayList<>();
         CommandLine.populateCommand(
                         new ResolutionFile(),
                         Stream.concat(Stream.of(path.toString(), "--bank-confirmation=case 1"), Stream.of(options))
                                 .toArray(String[]::new))
-                .readResolutions(resolutions::add);
-        return resolutions;
+                .readResolutions(answers::add);
+        return answers;
     }
 }
