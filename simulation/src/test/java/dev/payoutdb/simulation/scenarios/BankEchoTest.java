@@ -65,6 +65,21 @@ class BankEchoTest extends ForcedScenario {
     }
 
     @Test
+    void keepsARebuiltPayoutPaidAfterAPartialReturn() {
+        startWithOneRegion(SEED, 1);
+        PayoutRequest lost = writeLostPayout();
+        bank.addLogEntry(BankProvider.createReceipt(lost, "receipt", false));
+        bank.addLogEntry(
+                BankProvider.createReturn(lost.toBuilder().setAmountMinor(1).build(), "return", "receipt", "R02"));
+
+        rebuildFromTheLog();
+
+        StoredPayout rebuilt = readPayout(lost.getIdempotencyKey());
+        assertThat(rebuilt.getState()).isEqualTo(PayoutState.PAID);
+        assertThat(rebuilt.getConflictOpen()).isTrue();
+    }
+
+    @Test
     void opensAConflictForAnUnreadableResultUnderThePaymentsReceiptId() {
         start(SEED);
         String key = writePayout();

@@ -18,6 +18,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.PayoutReturns;
 import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ReceiptConflicts;
 import dev.payoutdb.server.node.state.ShardState;
@@ -95,14 +96,7 @@ final class ReceiptVerifier {
             if ((payout != null || isBeingReconstructed)
                     && receipt.getInvalidReason().isEmpty()
                     && !receipt.getReturnedReceiptId().isEmpty()) {
-                if (payout != null && returnsOtherContent(receipt, payout)) {
-                    outcome.addConflicts(ReceiptConflicts.create(
-                            receipt,
-                            "receipt_id=%s returns receipt_id=%s with another amount or other content."
-                                    .formatted(receipt.getReceiptId(), receipt.getReturnedReceiptId())));
-                } else {
-                    returns.add(receipt);
-                }
+                returns.add(receipt);
                 continue;
             }
             Contradiction.Builder contradiction;
@@ -158,23 +152,14 @@ final class ReceiptVerifier {
         }
     }
 
-    /** A partial return must not permit a replacement for the whole amount. */
-    private boolean returnsOtherContent(Receipt returned, StoredPayoutOrBuilder payout) {
-        Receipt unapplied = unappliedReceipts.get(returned.getIdempotencyKey());
-        String ownReceiptId = unapplied == null ? payout.getReceiptId() : unapplied.getReceiptId();
-        return returned.getReturnedReceiptId().equals(ownReceiptId)
-                && !PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), returned);
-    }
-
-    private void appendReturn(Receipt returned) {
+    /** Applying the record decides whether the return is whole, because only then are the payout's receipts known. */
+    private void appendReturn(Receipt receipt) {
+        PayoutReturn returned = PayoutReturns.create(receipt);
         StoredPayoutOrBuilder payout = state.findPayoutView(returned.getIdempotencyKey());
-        if (payout == null || !payout.getBankReturn().getReceiptId().equals(returned.getReceiptId())) {
-            commitLog.append(LogRecord.newBuilder()
-                    .setPayoutReturn(PayoutReturn.newBuilder()
-                            .setIdempotencyKey(returned.getIdempotencyKey())
-                            .setReceiptId(returned.getReceiptId())
-                            .setReturnedReceiptId(returned.getReturnedReceiptId())
-                            .setCode(returned.getCode())));
+        if (payout == null
+                || !payout.getBankReturn().getReceiptId().equals(returned.getReceiptId())
+                || !PayoutReturns.matchesPayout(returned, payout)) {
+            commitLog.append(LogRecord.newBuilder().setPayoutReturn(returned));
         }
     }
 

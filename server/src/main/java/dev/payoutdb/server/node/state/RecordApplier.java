@@ -34,6 +34,7 @@ final class RecordApplier {
     private final OutboxTransitions outbox;
     private final LedgerTransitions ledgers;
     private final UnexplainedReceiptTransitions unexplained;
+    private final ReturnRepair returnRepair;
 
     RecordApplier(ShardState state) {
         this.state = state;
@@ -42,6 +43,7 @@ final class RecordApplier {
         cancellations = new CancellationTransitions(state, updater);
         replacements = new ReplacementTransitions(state, updater);
         outbox = new OutboxTransitions(state, updater, results);
+        returnRepair = new ReturnRepair(state, results);
         unexplained = new UnexplainedReceiptTransitions(state, results);
         ledgers = new LedgerTransitions(state, updater, outbox);
     }
@@ -84,7 +86,11 @@ final class RecordApplier {
                     applyQuarantine(record.getEpochStart(), stamp);
                 }
                 case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
-                case LEDGER_UPDATE -> ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
+                case LEDGER_UPDATE -> {
+                    // Every epoch has such a record before its first batch.
+                    returnRepair.repairAllOnce(stamp);
+                    ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
+                }
                 case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);
                 case UNEXPLAINED_RECEIPT -> unexplained.applyFinding(record.getUnexplainedReceipt(), stamp);
                 case RECEIPT_LOG_PROGRESS -> state.getUnexplainedReceipts().setProgress(record.getReceiptLogProgress());
@@ -131,6 +137,7 @@ final class RecordApplier {
                 || (state.usesRulesOfVersion4() && state.ledgers.isAccountWithheld(evidence.getAccountId()))) {
             payout.setState(PayoutState.UNCERTAIN);
         }
+        returnRepair.repairChain(evidence.getReplaces(), stamp);
         replacements.linkToOriginal(payout, stamp);
         if (evidence.getForcedLedgerEpoch() != 0) {
             // Its receipt follows in the next record. Until then it must not look unsent.

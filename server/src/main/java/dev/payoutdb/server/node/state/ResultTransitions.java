@@ -87,10 +87,90 @@ final class ResultTransitions {
         });
     }
 
+    /** Only a return of all the money of a receipt undoes that receipt. Any other is a conflict. */
     void applyReturn(PayoutReturn returned, RecordStamp stamp) {
+        String key = returned.getIdempotencyKey();
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
+        if (!state.usesRulesOfVersion4()) {
+            applyWholeReturn(returned, findConflictIndex(payout, returned.getReturnedReceiptId()), stamp);
+            return;
+        }
+        int index = findConflictIndex(payout, returned.getReturnedReceiptId());
+        // A conflict without an amount, or with the payout's own receipt ID, stands for a receipt that could not be
+        // read.
+        boolean isOfOtherPayment = index >= 0
+                && !payout.getConflictingReceipts(index).getCurrency().isEmpty()
+                && !payout.getReceiptId().equals(returned.getReturnedReceiptId());
+        if (isOfOtherPayment
+                ? !PayoutReturns.matchesConflict(returned, payout.getConflictingReceipts(index))
+                : !PayoutReturns.matchesPayout(returned, payout)) {
+            applyPartialReturn(returned, stamp);
+            return;
+        }
+        boolean isOfOwnReceipt = !isOfOtherPayment
+                && (payout.getReceiptId().isEmpty() || payout.getReceiptId().equals(returned.getReturnedReceiptId()));
+        if (index >= 0) {
+            boolean wasReversed = payout.getConflictingReceipts(index).getReversed();
+            applyWholeReturn(returned, index, stamp);
+            if (!wasReversed && !isOfOwnReceipt) {
+                reopenIfResolvedByReversedReceipt(key, true, stamp);
+            }
+        }
+        if (index < 0 || isOfOwnReceipt) {
+            applyWholeReturn(returned, -1, stamp);
+        }
+    }
+
+    private void applyPartialReturn(PayoutReturn returned, RecordStamp stamp) {
+        String key = returned.getIdempotencyKey();
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
+        String explanation = "receipt_id=%s returns receipt_id=%s with another amount or other content."
+                .formatted(returned.getReceiptId(), returned.getReturnedReceiptId());
+        ConflictingReceipt.Builder conflict =
+                ConflictingReceipt.newBuilder().setIdempotencyKey(key).setExplanation(explanation);
+        if (!payout.getReceiptId().equals(returned.getReturnedReceiptId())) {
+            // The return implies its receipt, whose other money stays paid. That receipt replaces this conflict.
+            applyConflict(conflict.setReceiptId(returned.getReturnedReceiptId()).build(), stamp);
+        } else if (payout.hasBankReturn()
+                && payout.getBankReturn().getReceiptId().equals(returned.getReceiptId())) {
+            // Earlier rules took this return for a whole one.
+            updateResult(
+                    payout,
+                    stamp,
+                    row -> row.setState(PayoutState.PAID).clearBankReturn().setConflictOpen(true));
+        }
+        applyConflict(
+                conflict.setReceiptId(returned.getReceiptId())
+                        .setDeclined(true)
+                        .setAmountMinor(returned.getPayment().getAmountMinor())
+                        .setCurrency(returned.getPayment().getCurrency())
+                        .build(),
+                stamp);
+    }
+
+    /** Makes a payout uncertain again that an operator resolved as paid, once none of its receipts has left money with the worker. */
+    void reopenIfResolvedByReversedReceipt(String idempotencyKey, boolean opensConflict, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
+        if (payout.getState() == PayoutState.PAID
+                && payout.getReceiptId().isEmpty()
+                && PayoutOutcomes.findPayingConflict(payout).isEmpty()
+                && payout.getConflictingReceiptsList().stream()
+                        .anyMatch(conflict -> conflict.getReversed() && !conflict.getDeclined())) {
+            updateResult(
+                    payout,
+                    stamp,
+                    row -> row.setState(PayoutState.UNCERTAIN)
+                            .clearResolvedState()
+                            .clearResolvedBy()
+                            .clearBankConfirmation()
+                            .setConflictOpen(opensConflict));
+        }
+    }
+
+    /** Reverses the conflicting receipt at {@code index}, or with -1 the receipt that {@code returned} names. */
+    private void applyWholeReturn(PayoutReturn returned, int index, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(returned.getIdempotencyKey());
         String receiptId = returned.getReturnedReceiptId();
-        int index = findConflictIndex(payout, receiptId);
         if (index >= 0) {
             if (!payout.getConflictingReceipts(index).getReversed()) {
                 updateResult(payout, stamp, row -> markReversed(row, index));
@@ -143,6 +223,9 @@ final class ResultTransitions {
                     IntStream.range(0, row.getConflictingReceiptsCount()).forEach(index -> markReversed(row, index));
                 }
             });
+            if (settlement.getReceiptsReversed() && state.usesRulesOfVersion4()) {
+                reopenIfResolvedByReversedReceipt(settlement.getIdempotencyKey(), false, stamp);
+            }
         }
     }
 

@@ -3,7 +3,6 @@ package dev.payoutdb.server.node.state;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -69,19 +68,21 @@ final class UnexplainedReceiptTransitions {
             return;
         }
         if (finding.getKind() != Kind.INVALID && !receipt.getReturnedReceiptId().isEmpty()) {
-            results.applyReturn(
-                    PayoutReturn.newBuilder()
-                            .setIdempotencyKey(finding.getIdempotencyKey())
-                            .setReceiptId(receipt.getReceiptId())
-                            .setReturnedReceiptId(receipt.getReturnedReceiptId())
-                            .setCode(receipt.getCode())
-                            .build(),
-                    stamp);
+            results.applyReturn(PayoutReturns.create(finding), stamp);
         } else if (payout.getReceiptId().isEmpty() && isSamePayment(finding, payout)) {
             results.applyReceipt(receipt, stamp);
-        } else if (payout.getReceiptId().isEmpty() || !payout.getReceiptId().equals(receipt.getReceiptId())) {
+        } else if (payout.getReceiptId().isEmpty()
+                || !payout.getReceiptId().equals(receipt.getReceiptId())
+                || hasOtherResult(receipt, payout)) {
             results.applyConflict(createConflict(finding), stamp);
         }
+    }
+
+    private boolean hasOtherResult(Receipt receipt, StoredPayoutOrBuilder payout) {
+        return state.usesRulesOfVersion4()
+                && (receipt.getInvalidReason().isEmpty()
+                        ? receipt.getDeclined() != PayoutRules.isDeclinedOnArrival(payout)
+                        : receipt.getMayBeReturn());
     }
 
     /** A finding without an account is from a gateway's disk, which alone proves no payment. */

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.OtherSystems;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogProgress;
 import dev.payoutdb.core.proto.ReceiptLogState;
 import dev.payoutdb.core.proto.ReceiptLogStateOrBuilder;
@@ -63,10 +64,17 @@ public final class UnexplainedReceipts {
     /** Returns whether a record of {@code finding} would add nothing. */
     public boolean contains(UnexplainedReceipt finding) {
         List<UnexplainedReceipt> stored = findByKey(getRowKey(finding));
-        String receiptId = finding.getReceipt().getReceiptId();
         return stored.size() >= MAX_ENTRIES_PER_KEY
-                || stored.stream()
-                        .anyMatch(other -> other.getReceipt().getReceiptId().equals(receiptId));
+                || stored.stream().anyMatch(other -> isSameEntry(other.getReceipt(), finding.getReceipt()));
+    }
+
+    /** A bank may log a later result under the payment's own ID. The rules before version 4 dropped that. */
+    private boolean isSameEntry(Receipt first, Receipt second) {
+        return first.getReceiptId().equals(second.getReceiptId())
+                && (header.getRulesVersion() < 4
+                        || (first.getDeclined() == second.getDeclined()
+                                && first.getMayBeReturn() == second.getMayBeReturn()
+                                && first.getReturnedReceiptId().equals(second.getReturnedReceiptId())));
     }
 
     /** Returns the next findings that raised an alarm, and none only at the end. */

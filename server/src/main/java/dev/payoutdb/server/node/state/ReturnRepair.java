@@ -1,0 +1,85 @@
+package dev.payoutdb.server.node.state;
+
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.ReturnedPayment;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Corrects the returns that the rules before version 4 recorded wrongly. It runs at a record and not in the migration, because
+ * nodes migrate at different positions. See journal/bugs/partial-return-counts-as-whole.md.
+ */
+final class ReturnRepair {
+    private static final int SCAN_LIMIT = 1_000;
+
+    private final ShardState state;
+    private final ResultTransitions results;
+
+    ReturnRepair(ShardState state, ResultTransitions results) {
+        this.state = state;
+        this.results = results;
+    }
+
+    /** Repairs every payout that is owed, in conflict or without its receipt, once in a shard's history. */
+    void repairAllOnce(RecordStamp stamp) {
+        StateTables tables = state.tables;
+        if (!state.usesRulesOfVersion4() || tables.header.getReturnsRepaired()) {
+            return;
+        }
+        tables.header.setReturnsRepaired(true);
+        for (KeyIndex index : List.of(tables.failed, tables.conflicts, tables.pending, tables.awaitingReceipt)) {
+            for (List<IndexEntry> entries = index.scan(0, SCAN_LIMIT);
+                    !entries.isEmpty();
+                    entries = index.scan(entries.getLast().position(), SCAN_LIMIT)) {
+                for (IndexEntry entry : entries) {
+                    repairChain(entry.idempotencyKey(), stamp);
+                    results.reopenIfResolvedByReversedReceipt(entry.idempotencyKey(), true, stamp);
+                }
+            }
+        }
+    }
+
+    /** Repairs the partial returns of {@code idempotencyKey}, which may be empty, and of the payouts that it replaces. */
+    void repairChain(String idempotencyKey, RecordStamp stamp) {
+        String key = state.usesRulesOfVersion4() ? idempotencyKey : "";
+        while (!key.isEmpty()) {
+            StoredPayoutOrBuilder payout = state.findPayoutView(key);
+            if (payout == null) {
+                return;
+            }
+            key = payout.getEvidence().getReplaces();
+            if (payout.hasBankReturn()) {
+                findPartialReturn(payout).ifPresent(returned -> results.applyReturn(returned, stamp));
+            }
+        }
+    }
+
+    /** A finding has the return's content, or a later reading of the return has attached it as a conflict. */
+    private Optional<PayoutReturn> findPartialReturn(StoredPayoutOrBuilder payout) {
+        String key = payout.getEvidence().getIdempotencyKey();
+        String returnId = payout.getBankReturn().getReceiptId();
+        int index = ResultTransitions.findConflictIndex(payout, returnId);
+        ConflictingReceipt conflict =
+                index < 0 ? ConflictingReceipt.getDefaultInstance() : payout.getConflictingReceipts(index);
+        if (conflict.getDeclined() && !returnId.equals(payout.getReceiptId())) {
+            return Optional.of(PayoutReturn.newBuilder()
+                    .setIdempotencyKey(key)
+                    .setReceiptId(returnId)
+                    .setReturnedReceiptId(payout.getReceiptId())
+                    .setPayment(ReturnedPayment.newBuilder()
+                            .setAmountMinor(conflict.getAmountMinor())
+                            .setCurrency(conflict.getCurrency()))
+                    .build());
+        }
+        return state.getUnexplainedReceipts().findByKey(key).stream()
+                .filter(finding -> finding.getKind() != UnexplainedReceipt.Kind.INVALID)
+                .map(PayoutReturns::create)
+                .filter(returned -> returned.getReceiptId().equals(returnId)
+                        && returned.getReturnedReceiptId().equals(payout.getReceiptId())
+                        && !PayoutReturns.matchesPayout(returned, payout))
+                .findFirst();
+    }
+}
