@@ -1,7 +1,7 @@
 // What an operator must do about an incident, in order.
 
 import { postLedgerActions } from './api.js';
-import { createPauseButton, createResumeButton } from './cluster-actions.js';
+import { createResumeButton } from './cluster-actions.js';
 import { createLink, joinUserTexts } from './components.js';
 import { createOperatorButton, openActionDialog } from './dialog.js';
 import { html } from './dom.js';
@@ -15,6 +15,7 @@ import {
   needsKeys,
   UNRESOLVED_FILTER,
 } from './incident-model.js';
+import { openLostRunDialog } from './pay-run-page.js';
 import { openSettlementDialog } from './settlement-dialog.js';
 import { store } from './store.js';
 
@@ -71,19 +72,19 @@ function* listReviewSteps(incident) {
   const openLedgers = incident.ledgers.filter((ledger) => !ledger.signed_off);
   const assumptions = describeAssumptions(openLedgers.filter(({ complete }) => complete));
   if (assumptions) yield { tone: 'warning', title: 'Check what the promotion assumed', text: assumptions };
-  const unpaused = (store.shards ?? []).filter(
-    (shard) => !shard.outbox_paused && openLedgers.some((ledger) => ledger.forced && ledger.shard === shard.shard),
-  );
-  if (unpaused.length > 0) {
-    const text =
-      'Recent pauses and cancellations may be lost. If there were any, pause now and cancel those payouts again.';
-    yield { tone: 'warning', title: 'Repeat lost cancellations', text, action: createPauseButton('Pause', unpaused) };
-  }
 }
 
 function* listSignOffSteps(incident) {
   const ready = incident.ledgers.filter((ledger) => getLedgerState(ledger) === 'awaiting_sign_off');
   if (ready.length === 0) return;
+  if (ready.some((ledger) => ledger.forced)) {
+    const text =
+      'Cancellations, write-offs and pauses may be lost. So the sign-off pauses the outbox, and nothing is sent until ' +
+      'you have repeated them and resumed it.';
+    const action = createLedgerButton(ready, 'sign-off', 'Sign off', html('p', text));
+    yield { tone: 'danger', title: `Sign off ${formatNoun(ready.length, 'ledger')}`, text, action };
+    return;
+  }
   const paused = ready.map(({ shard }) => shard).filter((shard) => store.shards?.[shard].outbox_paused);
   const totals = ready.filter(({ shard }) => !paused.includes(shard)).flatMap((ledger) => ledger.totals);
   const sendCount =
@@ -96,6 +97,15 @@ function* listSignOffSteps(incident) {
     ' Unresolved and uncertain payouts do not block it, and are not sent.';
   const action = createLedgerButton(ready, 'sign-off', 'Sign off', html('p', text));
   yield { tone: 'danger', title: `Sign off ${formatNoun(ready.length, 'ledger')} to resume paying`, text, action };
+}
+
+function* listLostOrderSteps(incident) {
+  if (!incident.ledgers.some((ledger) => ledger.forced?.awaits_resume)) return;
+  const text =
+    'Run the later payrolls again. Then repeat every cancellation, write-off and token revocation of that time. ' +
+    'A resume states that you have, and pays all that is still pending.';
+  const action = createOperatorButton('Cancel a pay run', openLostRunDialog);
+  yield { tone: 'danger', title: 'Repeat the lost orders', text, action };
 }
 
 /** After chained failovers, a shard's outbox also waits for the ledgers of other incidents. */
@@ -172,6 +182,7 @@ export function listSteps(incident, showEntries) {
     ...listBlockerSteps(incident),
     ...listReviewSteps(incident),
     ...listSignOffSteps(incident),
+    ...listLostOrderSteps(incident),
     ...listOtherIncidentSteps(incident),
     ...listFollowUpSteps(incident, showEntries),
   ];

@@ -9,7 +9,7 @@ import {
   createTotalTile,
   createUserText,
 } from './components.js';
-import { createCloseButton, createOperatorButton, openActionDialog, openDialog } from './dialog.js';
+import { createCloseButton, createOperatorButton, createTextField, openActionDialog, openDialog } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
 import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
@@ -36,6 +36,24 @@ function openCancellationResult(run) {
     html('p.error', `It was ${describeUnstopped(run)} ${CORRECTION_ADVICE}`),
     html('footer', createCloseButton('Close')),
   );
+}
+
+/** Cancels a run by its ID, because one that a restore has lost has no page. */
+export function openLostRunDialog() {
+  openActionDialog({
+    title: 'Cancel pay run',
+    description: html(
+      'p',
+      'This is final. Type the ID exactly: a run that was lost is unknown, so a wrong ID is accepted too. ' +
+        'The bank may have paid payouts that the run does not show.',
+    ),
+    fields: createTextField('payRunId', 'Pay run ID'),
+    submitLabel: 'Stop its payouts',
+    async submit({ payRunId, reason }) {
+      await postJson(`${getPath(payRunId)}/cancel`, { reason });
+      location.hash = `#/pay-runs/${encodeURIComponent(payRunId)}`;
+    },
+  });
 }
 
 /** `getRun()` returns the run as it was last polled, or nothing after a failed poll. */

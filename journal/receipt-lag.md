@@ -1,0 +1,35 @@
+# When a missing receipt proves something
+
+## Problem
+
+After a restore, a forced failover or a restart of all witnesses, a shard read the bank's log to its end, and took each absent key as unsent. A log that
+lagged by 100 s made a forced failover pay 100 of 100 twice, although the fence confirmation was true. Old disks paid 50 of 50 twice in the same way.
+
+## Options
+
+These were compared by reasoning. The last two were built.
+
+| Option | Why not, or why |
+|---|---|
+| Send one payout, and wait until its receipt shows | It is the proof for a refusal. Here the lost history may have paid any key, so the probe itself can be a double payment. |
+| Measure the lag in normal operation, and wait twice as long | The measurement is lost with the log, and a lag can begin with the incident. |
+| Add the lag to the operator's fence statement | A power cut has no operator, and other words do not stop a payment. |
+| Sign off at once, and delay only the sending | Meanwhile the shard would acknowledge the cancellation of a paid payout, and answer "not found" for one. |
+| **Read again after a bound, 5 minutes by default** | It needs no operator and nothing from the bank. |
+| **Let the bank state its bound** | A prompt bank causes no wait. The simulated provider states its own, so a local cluster neither waits nor needs a matching setting. |
+
+The wait counts on the primary's monotonic clock, from when it first saw the confirmation or finished fencing. A successor therefore starts again. A stored wall-clock time
+would avoid that, but one wrong clock would then pay twice.
+
+The setting is a value in force, so one wrong file cannot shorten it. Its default is left out of the agreed fields. Otherwise every restore of an older backup would ask for a confirmation of it.
+
+## Costs
+
+With a bank that states nothing:
+
+- A power cut, and the upgrade, delay payments by 5 minutes. Cancellations and "not found" answers wait too.
+- A restore or a forced failover refuses writes for 5 minutes more.
+
+## Not covered
+
+A new cluster does not wait. Stop an earlier system at least the lag bound before the first payroll. A lag above the bound is not detected before the send.
