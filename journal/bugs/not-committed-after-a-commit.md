@@ -12,10 +12,11 @@ remember to change it, and the pay run's did so only for a 503.
 **Fix.** The outcome now belongs to the exchange. `AdminClient.sendInSession` counts every change that it sends, and takes it back only if the
 shard certainly refused all of it. While the count is above zero, every failure is `unknown`. A new endpoint needs no code for that.
 
-The same mistake was in three more places:
+The same mistake was in four more places:
 
 - `ControlClient` reported a token's refusal as certain, although an earlier attempt of the same request could have committed.
 - A manifest's keys go to several shards.
+- A settlement with an outdated contradiction count is refused, but withholds its keys. The node now marks that result as partly applied.
 - A digest with an unpaired surrogate was stored as `?`, was then not found in the reply, and got a version conflict. Operator requests now refuse such text.
 
 **Rejected.** Checking the token on every shard before the cancellation. A shard can fail over between the check and the change, so the rule

@@ -173,11 +173,6 @@ public final class SessionToken {
         return entries.length == 0;
     }
 
-    /** Returns whether {@link #getPoints} has several entries for any shard. */
-    public boolean hasSeveralEpochsOfAShard() {
-        return hasMoreEpochsOfAShard(1);
-    }
-
     private boolean hasMoreEpochsOfAShard(int epochCount) {
         for (int offset = epochCount * STRIDE; offset < entries.length; offset += STRIDE) {
             if (entries[offset] == entries[offset - epochCount * STRIDE]) {

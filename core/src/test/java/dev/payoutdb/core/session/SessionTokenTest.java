@@ -47,7 +47,7 @@ class SessionTokenTest {
     void mergeKeepsAnEntryOfAnEarlierEpochUntilANodeHasCheckedIt() throws InvalidTokenException {
         SessionToken merged = decodeToken(EMPTY.advance(3, 2, 200).encode() + ", "
                 + EMPTY.advance(3, 1, 150).encode());
-        assertThat(merged.hasSeveralEpochsOfAShard()).isTrue();
+        assertThat(merged.getPoints(3)).hasSize(2);
         assertThat(decodeToken(merged.encode()).getPoints(3))
                 .containsExactly(Protos.createPoint(1, 150), Protos.createPoint(2, 200));
         assertThat(merged.advance(4, 1, 1).getPoints(3)).hasSize(2);

@@ -1,9 +1,11 @@
 package dev.payoutdb.server.node;
 
-import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.AdminRequests;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
@@ -18,6 +20,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.admin.AdminListings;
 import dev.payoutdb.server.node.admin.AdminResults;
 import dev.payoutdb.server.node.admin.ListingQueue;
+import dev.payoutdb.server.node.admin.OpenAdminRequests;
 import dev.payoutdb.server.node.admin.OperatorActions;
 import dev.payoutdb.server.node.admin.PayRunHandler;
 import dev.payoutdb.server.node.commit.CommitLog;
@@ -87,6 +90,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final ListingQueue listingQueue;
     private final PayRunHandler payRuns;
     private final OperatorActions actions;
+    private final OpenAdminRequests adminRequests;
 
     /** Each follower's last report from before this primary was active. */
     private final Map<String, FollowerReport> heldReports = new TreeMap<>();
@@ -132,6 +136,7 @@ final class Primary implements NodeRole, WitnessRetention {
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
         actions = new OperatorActions(state, commitLog);
+        adminRequests = new OpenAdminRequests(context, scope);
     }
 
     void start(Runnable onActive) {
@@ -282,8 +287,6 @@ final class Primary implements NodeRole, WitnessRetention {
 
     private boolean receiveAdminRequest(String router, Envelope envelope) {
         AdminRequest request = envelope.getAdminRequest();
-        Consumer<AdminReply.Builder> reply =
-                result -> context.send(router, Protos.createReply(envelope).setAdminReply(result));
         switch (request.getOperationCase()) {
             case FAILOVER -> {
                 return false;
@@ -296,20 +299,47 @@ final class Primary implements NodeRole, WitnessRetention {
                             (code, message) -> AdminResults.reply(context, router, envelope, code, message));
                 }
             }
-            case ACT -> runIfTokenReached(request, reply, () -> actions.perform(request.getAct(), reply));
-            case PAY_RUN ->
-                runIfTokenReached(
-                        request,
-                        reply,
-                        () -> listingQueue.add(scope.guard(() -> payRuns.handleRequest(request.getPayRun(), reply))));
-            case LIST_CHANGES, LIST_PAYOUTS ->
-                runIfTokenReached(
-                        request,
-                        reply,
-                        () -> listingQueue.addAsynchronous(onComplete -> listPage(request, reply, onComplete)));
-            default -> runIfTokenReached(request, reply, () -> reply.accept(listings.list(request)));
+            default -> receiveShardRequest(router, envelope);
         }
         return true;
+    }
+
+    private void receiveShardRequest(String router, Envelope envelope) {
+        AdminRequest request = envelope.getAdminRequest();
+        boolean isChange = !AdminRequests.isListing(request);
+        if (commitLog.isOverloaded()) {
+            // The router repeats a listing unasked, and a change only after a refusal.
+            runIf(
+                    isChange,
+                    () -> AdminResults.reply(
+                            context, router, envelope, Code.NOT_PRIMARY, "The primary is overloaded."));
+            return;
+        }
+        OpenAdminRequests.Request open = adminRequests.openRequest(router, envelope);
+        commitLog.confirmEpoch(() -> {
+            Optional<AdminResult.Builder> refusal = AdminResults.findTokenRefusal(state, request);
+            if (refusal.isPresent()) {
+                open.sendReply(AdminReply.newBuilder().setResult(refusal.get()));
+            } else if (isChange && switchover.isDraining()) {
+                open.abort();
+            } else {
+                performRequest(request, open);
+            }
+        });
+    }
+
+    private void performRequest(AdminRequest request, OpenAdminRequests.Request open) {
+        switch (request.getOperationCase()) {
+            case ACT -> {
+                open.markActionsAppended();
+                actions.perform(request.getAct(), open::sendReply);
+            }
+            case PAY_RUN ->
+                listingQueue.add(scope.guard(() -> payRuns.handleRequest(request.getPayRun(), open::sendReply)));
+            case LIST_CHANGES, LIST_PAYOUTS ->
+                listingQueue.addAsynchronous(onComplete -> listPage(request, open::sendReply, onComplete));
+            default -> open.sendReply(listings.list(request));
+        }
     }
 
     /** Another thread reads the rows, because those of an old page are each a read of the disk. */
@@ -321,11 +351,6 @@ final class Primary implements NodeRole, WitnessRetention {
         scope.guard(() -> ReadAhead.runWithPayouts(
                         context.environment().loop(), state, listings.listCandidateKeys(request), sendPage))
                 .run();
-    }
-
-    private void runIfTokenReached(AdminRequest request, Consumer<AdminReply.Builder> reply, Runnable task) {
-        confirmEpoch(() -> AdminResults.findTokenRefusal(state, request)
-                .ifPresentOrElse(refusal -> reply.accept(AdminReply.newBuilder().setResult(refusal)), task));
     }
 
     /** Returns the witness that took the old primary's bodies, once it has answered. */

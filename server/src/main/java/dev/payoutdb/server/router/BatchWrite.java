@@ -61,22 +61,14 @@ final class BatchWrite {
         this.unfinishedCount = payoutCount;
     }
 
-    /**
-     * Starts the writes.
-     *
-     * @param tokenErrors the shards on which the token failed its check; on the others it has at most one entry
-     */
-    void start(List<PayoutSubmission> payouts, Map<Integer, RouterError> tokenErrors) {
+    void start(List<PayoutSubmission> payouts) {
         timeout = environment.loop().schedule(environment.getSetting(Setting.WRITE_TIMEOUT_MS), this::failUnfinished);
         ShardMap shardMap = environment.getTopology().getShardMap();
         Map<String, PendingWrite> firstWritesByKey = new HashMap<>();
         for (int index = 0; index < payouts.size(); index++) {
             PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
             write.creationRefusal = findCreationRefusal(write.request);
-            RouterError tokenError = tokenErrors.get(write.accountShard);
-            if (tokenError != null) {
-                setResult(index, new Result.Failure<>(tokenError));
-            } else if (dispatcher.outages.isDown(write.accountShard)) {
+            if (dispatcher.outages.isDown(write.accountShard)) {
                 setResult(index, createOutageRefusal(write, write.accountShard));
             } else if (write.needsClaim() && dispatcher.outages.isDown(write.claimShard)) {
                 setResult(index, createOutageRefusal(write, write.claimShard));
@@ -197,7 +189,9 @@ final class BatchWrite {
         switch (result.getOutcome()) {
             case CREATED, REPLAYED -> {
                 showPayout(write, result.getPayout(), nodeName);
-                boolean replayed = result.getOutcome() == WriteResult.Outcome.REPLAYED;
+                // The primary answers this router's own resend with a replay too.
+                boolean replayed = result.getOutcome() == WriteResult.Outcome.REPLAYED
+                        && result.getPayout().getEvidence().getSubmissionId() != write.submissionId;
                 finishWrite(write, new Result.Success<>(new WrittenPayout(result.getPayout(), replayed)));
             }
             case CONFLICT -> {

@@ -45,17 +45,6 @@ final class ClientRead {
         return new BatchResponse<>(results, replyToken, servedBy);
     }
 
-    /** Checks the token's entries for {@code shard}, and reduces them to one. */
-    void checkToken(int shard, Consumer<Result<SessionToken>> callback) {
-        dispatcher.submit(createRead(
-                shard,
-                ReadQuery.Kind.TOKEN_ONLY,
-                "",
-                "",
-                callback,
-                _ -> callback.accept(new Result.Success<>(replyToken))));
-    }
-
     void readPayout(String key, @Nullable String accountId, Consumer<Result<StoredPayout>> callback) {
         if (accountId != null) {
             readPayoutOfAccount(key, accountId, ShardRead.UNLIMITED, callback);
@@ -191,6 +180,7 @@ final class ClientRead {
             }
         });
         read.throttleDraw = throttleDraw;
+        read.mayRelay = options.mayRelay();
         if (kind != ReadQuery.Kind.CLAIM) {
             read.tokenPoints = options.token().getPoints(shard);
             read.maxStalenessMs = options.maxStalenessMs().orElse(read.tokenPoints.isEmpty() ? 0 : ShardRead.UNLIMITED);

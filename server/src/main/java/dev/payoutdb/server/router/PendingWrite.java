@@ -35,6 +35,9 @@ final class PendingWrite {
     /** How often the payout itself was sent. Once it was, the network may deliver it at any later time. */
     int sendCount;
 
+    /** Stored with the payout that this write creates. It is 0 until the payout is first sent. */
+    long submissionId;
+
     boolean finished;
 
     PendingWrite(BatchWrite owner, int index, PayoutSubmission submission, ShardMap shardMap) {

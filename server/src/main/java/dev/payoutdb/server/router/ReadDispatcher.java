@@ -10,6 +10,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -45,6 +46,7 @@ final class ReadDispatcher {
     /** One message to one node. An entry of {@code reads} becomes null when its attempt ends. */
     private static final class Batch {
         final NodeState node;
+        final String path;
         final boolean toPrimary;
         final List<@Nullable ShardRead> reads = new ArrayList<>();
         int openCount;
@@ -54,8 +56,9 @@ final class ReadDispatcher {
         boolean acknowledged;
         boolean hedged;
 
-        Batch(NodeState node, boolean toPrimary) {
+        Batch(NodeState node, String path, boolean toPrimary) {
             this.node = node;
+            this.path = path;
             this.toPrimary = toPrimary;
         }
     }
@@ -67,7 +70,7 @@ final class ReadDispatcher {
     private final FutureTokenCheck futureTokens;
     private final ReplicaSelector selector;
     private final ReadCache cache;
-    private final Map<String, Batch> openBatchesByNode = new HashMap<>();
+    private final Map<String, Batch> openBatchesByPath = new HashMap<>();
     private final List<Batch> unsentBatches = new ArrayList<>();
     private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
     private final Counter followerAnswers;
@@ -117,9 +120,12 @@ final class ReadDispatcher {
     /** Starts the next attempt of {@code read}. If there is none, and none is open, refuses it. */
     private void routeRead(ShardRead read, long nowMs) {
         if (nowMs < read.deadlineMs && !read.reachedPrimary) {
+            if (read.mayRelay && tryRelayRead(read, nowMs)) {
+                return;
+            }
             NodeState follower = selector.selectFollower(read, nowMs);
             if (follower != null) {
-                addAttempt(read, follower, false);
+                addAttempt(read, follower, follower.name, false);
                 return;
             }
             NodeState primary = directory.findResponsivePrimary(read.shard);
@@ -127,7 +133,7 @@ final class ReadDispatcher {
                 read.reachedPrimary = true;
                 if (environment.getSetting(Setting.PRIMARY_READ_SHARE_PERCENT) == 0
                         || primary.throttle.admitRead(nowMs, read.throttleDraw)) {
-                    addAttempt(read, primary, true);
+                    addAttempt(read, primary, primary.name, true);
                     return;
                 }
                 read.lastRefusal = ReadResult.Status.OVERLOADED;
@@ -138,11 +144,23 @@ final class ReadDispatcher {
         }
     }
 
-    private void addAttempt(ShardRead read, NodeState node, boolean toPrimary) {
-        Batch batch = openBatchesByNode.get(node.name);
+    /** Followers that share this router's side of a cut can prove nothing, so they are not asked first. */
+    private boolean tryRelayRead(ShardRead read, long nowMs) {
+        NodeState primary = directory.findPrimary(read.shard);
+        String path = primary == null ? null : primary.findRelayPath(nowMs);
+        if (primary == null || path == null) {
+            return false;
+        }
+        read.reachedPrimary = true;
+        addAttempt(read, primary, path, true);
+        return true;
+    }
+
+    private void addAttempt(ShardRead read, NodeState node, String path, boolean toPrimary) {
+        Batch batch = openBatchesByPath.get(path);
         if (batch == null || batch.reads.size() >= MAX_BATCH_SIZE || batch.toPrimary != toPrimary) {
-            batch = new Batch(node, toPrimary);
-            openBatchesByNode.put(node.name, batch);
+            batch = new Batch(node, path, toPrimary);
+            openBatchesByPath.put(path, batch);
             if (unsentBatches.isEmpty()) {
                 loop.schedule(0, this::sendBatches);
             }
@@ -168,13 +186,13 @@ final class ReadDispatcher {
             batch.sentAtNanos = nowNanos;
             batch.sentAtMs = nowMs;
             sentBatches.put(requestId, batch);
-            openBatchesByNode.remove(batch.node.name);
+            openBatchesByPath.remove(batch.path);
 
             Envelope.Builder envelope =
                     Envelope.newBuilder().setShard(batch.node.shard).setRequestId(requestId);
             environment
                     .network()
-                    .send(batch.node.name, envelope.setReadRequest(request).build());
+                    .send(batch.path, envelope.setReadRequest(request).build());
         }
         unsentBatches.clear();
         scheduleSweep();
@@ -189,7 +207,9 @@ final class ReadDispatcher {
         }
         if (!batch.acknowledged) {
             batch.acknowledged = true;
-            node.recordRoundTrip(loop.nanoTime() - batch.sentAtNanos);
+            if (!RelayNetwork.isRelayed(batch.path)) {
+                node.recordRoundTrip(loop.nanoTime() - batch.sentAtNanos);
+            }
         }
         for (ReadResult result : reply.getResultsList()) {
             ShardRead read = endAttempt(batch, result.getIndex(), result.getStatus() != ReadResult.Status.OVERLOADED);

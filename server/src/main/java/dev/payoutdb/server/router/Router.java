@@ -20,14 +20,8 @@ import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -104,26 +98,7 @@ public final class Router {
     public void submitPayouts(
             List<PayoutSubmission> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
         checkBatchSize(payouts.size());
-        Set<Integer> mergedShards = new LinkedHashSet<>();
-        if (token.hasSeveralEpochsOfAShard()) {
-            for (PayoutSubmission payout : payouts) {
-                int shard = environment
-                        .getTopology()
-                        .getShardMap()
-                        .getAccountShard(payout.request().getAccountId());
-                if (token.getPoints(shard).size() > 1) {
-                    mergedShards.add(shard);
-                }
-            }
-        }
-        Map<Integer, RouterError> tokenErrors = new HashMap<>();
-        checkMergedToken(
-                token,
-                mergedShards.iterator(),
-                tokenErrors,
-                checkedToken -> new BatchWrite(
-                                environment, writes, checkedToken, payouts.size(), callback.andThen(this::recordShards))
-                        .start(payouts, tokenErrors));
+        new BatchWrite(environment, writes, token, payouts.size(), callback.andThen(this::recordShards)).start(payouts);
     }
 
     private void recordShards(BatchResponse<WrittenPayout> response) {
@@ -134,29 +109,6 @@ public final class Router {
                 hints.putShard(evidence.getIdempotencyKey(), shardMap.getAccountShard(evidence.getAccountId()));
             }
         }
-    }
-
-    /** A write carries one token entry, so a merged token's several entries for a shard are checked beforehand. */
-    private void checkMergedToken(
-            SessionToken token,
-            Iterator<Integer> shards,
-            Map<Integer, RouterError> errors,
-            Consumer<SessionToken> onChecked) {
-        if (!shards.hasNext()) {
-            onChecked.accept(token);
-            return;
-        }
-        int shard = shards.next();
-        createRead(new ReadOptions(token, OptionalLong.empty())).checkToken(shard, result -> {
-            switch (result) {
-                case Result.Success<SessionToken> success ->
-                    checkMergedToken(success.value(), shards, errors, onChecked);
-                case Result.Failure<SessionToken> failure -> {
-                    errors.put(shard, failure.error());
-                    checkMergedToken(token, shards, errors, onChecked);
-                }
-            }
-        });
     }
 
     private static void checkBatchSize(int size) {

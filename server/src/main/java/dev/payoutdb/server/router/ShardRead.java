@@ -41,6 +41,8 @@ final class ShardRead {
     /** Uniform in [0, 1), and the same for all keys of a lookup, so that a throttle refuses few lookups in part. */
     double throttleDraw;
 
+    boolean mayRelay;
+
     long deadlineMs;
     final List<NodeState> triedNodes = new ArrayList<>(2);
     /** Attempts that may still be answered. */

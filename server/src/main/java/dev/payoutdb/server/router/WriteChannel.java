@@ -177,6 +177,11 @@ final class WriteChannel {
             finishRuns(runs);
             return;
         }
+        for (PendingWrite write : writes) {
+            while (stage == WriteStage.PAYOUT && write.submissionId == 0) {
+                write.submissionId = requestIds.takeId();
+            }
+        }
         long requestId = requestIds.takeId();
         Batch batch = new Batch(
                 runs, writes, stage.createRequest(writes).setShard(shard).setRequestId(requestId));

@@ -42,8 +42,9 @@ enum WriteStage {
                             .setBody(write.body)
                             .setClaimEpoch(write.claimEpoch)
                             .setPayRunId(write.submission.payRunId())
-                            .setSubmittedBy(write.submission.submittedBy());
-                    write.owner.getTokenPoints(write.accountShard).forEach(payout::setToken);
+                            .setSubmittedBy(write.submission.submittedBy())
+                            .setSubmissionId(write.submissionId)
+                            .addAllToken(write.owner.getTokenPoints(write.accountShard));
                     if (write.delegatedClaim != null) {
                         payout.setDelegatedClaim(write.delegatedClaim);
                     }

@@ -26,6 +26,8 @@ public final class MessagePolicy {
             Envelope.MessageCase.CLAIM_REPLY,
             Envelope.MessageCase.WRITE_REQUEST,
             Envelope.MessageCase.WRITE_REPLY,
+            Envelope.MessageCase.READ_REQUEST,
+            Envelope.MessageCase.READ_REPLY,
             Envelope.MessageCase.ADMIN_REQUEST,
             Envelope.MessageCase.ADMIN_REPLY);
     private static final Map<Envelope.MessageCase, Rule> RULES = new EnumMap<>(Envelope.MessageCase.class);

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -60,10 +61,12 @@ final class ModelShard {
 
     WriteResult writePayout(PayoutWrite write) {
         WriteResult.Builder result = WriteResult.newBuilder();
-        if (primary.checkToken(write.getToken()) instanceof TokenCheck.Lost lost) {
-            return result.setOutcome(WriteResult.Outcome.TOKEN_LOST)
-                    .setLedgerEpoch(lost.ledgerEpoch())
-                    .build();
+        for (LogPoint point : write.getTokenList()) {
+            if (primary.checkToken(point) instanceof TokenCheck.Lost lost) {
+                return result.setOutcome(WriteResult.Outcome.TOKEN_LOST)
+                        .setLedgerEpoch(lost.ledgerEpoch())
+                        .build();
+            }
         }
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
         StoredPayout existing = primary.findPayout(request.getIdempotencyKey());
@@ -78,6 +81,7 @@ final class ModelShard {
                 .setEvidence(PayoutEvidence.newBuilder()
                         .setIdempotencyKey(request.getIdempotencyKey())
                         .setAccountId(request.getAccountId())
+                        .setSubmissionId(write.getSubmissionId())
                         .setAmountMinor(request.getAmountMinor()))
                 .setBody(write.getBody())
                 .setState(PayoutState.PENDING)

@@ -84,7 +84,8 @@ class MessagePolicyTest {
             write_request | unknown  | gateway      | ''
             write_request | gateway  | node-1-0     | ''
             claim_request | node-0-0 | node-1-0     | ''
-            read_request  | node-1-0 | gateway      | ''
+            read_request  | node-1-0 | gateway      | router
+            read_request  | node-1-0 | witness-east | ''
             snapshot_read | router#3 | node-1-0     | ''
             seal          | node-1-0 | witness-east | ''
             relay         | node-1-0 | gateway      | ''

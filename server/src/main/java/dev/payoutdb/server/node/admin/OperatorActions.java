@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Commits operators' actions. Applying one checks its preconditions again, because an earlier record may overtake it,
@@ -25,6 +27,9 @@ import java.util.function.Supplier;
 public final class OperatorActions {
     private static final String LOST_ORDERS_REASON =
             "Paused by the sign-off of a restore or forced failover, until the lost orders are repeated";
+
+    private static final Supplier<AdminResult.Builder> OTHER_ACCOUNT =
+            () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key and account_id.");
 
     private final ShardState state;
     private final CommitLog commitLog;
@@ -41,8 +46,9 @@ public final class OperatorActions {
     }
 
     public void perform(OperatorActionList list, Consumer<AdminReply.Builder> onComplete) {
-        List<Supplier<AdminResult.Builder>> results = list.getActionsList().stream()
-                .map(action -> beginAction(action, list))
+        List<Supplier<AdminResult.Builder>> results = IntStream.range(0, list.getActionsCount())
+                .mapToObj(index ->
+                        hasOtherAccount(list, index) ? OTHER_ACCOUNT : beginAction(list.getActions(index), list))
                 .toList();
         commitLog.awaitAllApplied(() -> {
             AdminReply.Builder reply = AdminReply.newBuilder()
@@ -51,6 +57,21 @@ public final class OperatorActions {
             results.forEach(result -> reply.addActionResults(result.get()));
             onComplete.accept(reply);
         });
+    }
+
+    private boolean hasOtherAccount(OperatorActionList list, int index) {
+        if (list.getAccountIdsCount() == 0) {
+            return false;
+        }
+        OperatorAction action = list.getActions(index);
+        StoredPayout payout = state.findPayout(
+                switch (action.getActionCase()) {
+                    case RESOLVE -> action.getResolve().getIdempotencyKey();
+                    case SETTLE_CONFLICT -> action.getSettleConflict().getIdempotencyKey();
+                    case WRITE_OFF_IDEMPOTENCY_KEY -> action.getWriteOffIdempotencyKey();
+                    default -> action.getCancelIdempotencyKey();
+                });
+        return payout != null && !payout.getEvidence().getAccountId().equals(list.getAccountIds(index));
     }
 
     private Supplier<AdminResult.Builder> beginAction(OperatorAction action, OperatorActionList list) {
@@ -163,11 +184,14 @@ public final class OperatorActions {
 
     private Supplier<AdminResult.Builder> beginSettlement(OperatorAction action) {
         boolean hasStatement = action.hasWithholdKeys() || action.getReleaseAccountIdsCount() > 0;
-        return beginLedgerAction(
+        Ledger target = state.getLedgers().find(action.getSettleContradictionsLedgerEpoch());
+        boolean withholdsKeys = hasStatement && target != null && target.isForced();
+        Supplier<AdminResult.Builder> result = beginLedgerAction(
                 action,
                 action.getSettleContradictionsLedgerEpoch(),
                 ledger -> !hasStatement || ledger.isForced(),
                 ledger -> hasStatement ? explainRefusedStatement(action, ledger) : "");
+        return () -> result.get().setPartlyApplied(withholdsKeys);
     }
 
     private static String explainRefusedStatement(OperatorAction action, Ledger ledger) {

@@ -104,10 +104,10 @@ public final class PayoutAppender implements StateListener {
      * @param forcedLedgerEpoch the forced ledger in whose unknown range the payout was lost, or 0
      */
     public long appendPayout(PayoutRequest request, ByteString body, long forcedLedgerEpoch) {
-        return appendPayout(PayoutSubmission.createUnlabelled(request), body, forcedLedgerEpoch);
+        return appendPayout(PayoutSubmission.createUnlabelled(request), body, 0, forcedLedgerEpoch);
     }
 
-    long appendPayout(PayoutSubmission submission, ByteString body, long forcedLedgerEpoch) {
+    long appendPayout(PayoutSubmission submission, ByteString body, long submissionId, long forcedLedgerEpoch) {
         PayoutRequest request = submission.request();
         long position = commitLog.append(
                 LogRecord.newBuilder()
@@ -121,6 +121,7 @@ public final class PayoutAppender implements StateListener {
                                 .setReplaces(request.getReplaces())
                                 .setPayRunId(selectPayRun(submission))
                                 .setSubmittedBy(submission.submittedBy())
+                                .setSubmissionId(submissionId)
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
                 body);
         unappliedPayouts.put(

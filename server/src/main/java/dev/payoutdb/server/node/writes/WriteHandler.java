@@ -51,7 +51,7 @@ public final class WriteHandler {
 
     private record OpenRequest(String router, Envelope request) {}
 
-    private record WriteId(long requestId, String key, LogPoint token, String replaces) {}
+    private record WriteId(long requestId, String key, List<LogPoint> token, String replaces) {}
 
     private final ShardContext context;
     private final CommitLog commitLog;
@@ -156,10 +156,10 @@ public final class WriteHandler {
             staleAccounts.add(request.getAccountId());
             return () -> STALE_CLAIM;
         }
-        WriteId writeId = new WriteId(requestId, key, write.getToken(), request.getReplaces());
+        WriteId writeId = new WriteId(requestId, key, write.getTokenList(), request.getReplaces());
         WriteResult refusal = !rejections.isEmpty() && rejections.containsKey(writeId)
                 ? rejections.get(writeId)
-                : findTokenRefusal(write.getToken());
+                : findTokenRefusal(write.getTokenList());
         if (refusal != null) {
             return recordRejection(writeId, refusal);
         }
@@ -192,7 +192,10 @@ public final class WriteHandler {
                             .build());
         }
         long position = appender.appendPayout(
-                new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()), write.getBody(), 0);
+                new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()),
+                write.getBody(),
+                write.getSubmissionId(),
+                0);
         return () -> acknowledgePayout(key, position);
     }
 
@@ -225,6 +228,16 @@ public final class WriteHandler {
             rejections.pollFirstEntry();
         }
         return () -> result;
+    }
+
+    private @Nullable WriteResult findTokenRefusal(List<LogPoint> tokenPoints) {
+        for (LogPoint point : tokenPoints) {
+            WriteResult refusal = findTokenRefusal(point);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
     }
 
     private @Nullable WriteResult findTokenRefusal(LogPoint token) {

@@ -75,6 +75,16 @@ class OperatorOutcomeTest {
     }
 
     @Test
+    void answersUnknownIfARefusedActionHasHadAnEffect() throws Exception {
+        api.primaries = (_, _) -> createReply(1)
+                .addActionResults(AdminResult.newBuilder()
+                        .setCode(Code.PRECONDITION_FAILED)
+                        .setPartlyApplied(true));
+
+        assertThat(api.post(DECLARATION_PATH, DECLARATION).body()).contains("precondition_failed", UNKNOWN);
+    }
+
+    @Test
     void answersUnknownIfOnlyALaterAttemptIsRefused() throws Exception {
         AtomicInteger attemptCount = new AtomicInteger();
         api.primaries =

@@ -101,7 +101,8 @@ public final class AdminClient {
         }
         List<AdminResult> actionResults = result.result().getActionResultsList();
         return !actionResults.isEmpty()
-                && actionResults.stream().noneMatch(action -> action.getCode() == AdminResult.Code.OK);
+                && actionResults.stream()
+                        .noneMatch(action -> action.getCode() == AdminResult.Code.OK || action.getPartlyApplied());
     }
 
     Future<AdminReply> sendToNode(ProcessSpec node, AdminRequest request) {
@@ -118,10 +119,6 @@ public final class AdminClient {
     }
 
     /** Commits {@code actions}, and returns the result of each. */
-    Future<List<AdminResult>> performActions(Exchange exchange, int shard, List<OperatorAction> actions) {
-        return performActions(exchange, shard, OperatorActionList.newBuilder().addAllActions(actions));
-    }
-
     Future<List<AdminResult>> performActions(Exchange exchange, int shard, OperatorActionList.Builder actions) {
         AdminRequest request = AdminRequest.newBuilder().setAct(actions).build();
         return sendInSession(exchange, shard, request, TIMEOUT_MS).map(AdminReply::getActionResultsList);
@@ -129,7 +126,8 @@ public final class AdminClient {
 
     /** Commits {@code action}, and fails unless it succeeds. */
     Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action) {
-        return performActions(exchange, shard, List.of(action)).map(results -> requireOk(results.getFirst()));
+        return performActions(exchange, shard, OperatorActionList.newBuilder().addActions(action))
+                .map(results -> requireOk(results.getFirst()));
     }
 
     /** An entry that a concurrent reply has added was not checked by this primary, and so must stay. */

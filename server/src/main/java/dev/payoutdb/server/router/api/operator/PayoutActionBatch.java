@@ -7,6 +7,7 @@ import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.BatchResponse;
@@ -21,7 +22,6 @@ import io.vertx.core.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ final class PayoutActionBatch {
         shardMap = client.getTopology().getShardMap();
     }
 
-    /** Adds an action. An {@code account_id} in {@code request} saves the lookup. */
+    /** Adds an action. An {@code account_id} in {@code request} saves the lookup, and must be the payout's. */
     void addAction(String idempotencyKey, OperatorRequest request, OperatorAction.Builder action)
             throws InvalidPayoutException {
         PayoutValidator.validateKey("idempotency_key", idempotencyKey);
@@ -113,17 +113,18 @@ final class PayoutActionBatch {
         Promise<BatchResponse<StoredPayout>> promise = Promise.promise();
         router.readPayouts(
                 lookups.stream().map(task -> task.idempotencyKey).toList(),
-                new ReadOptions(exchange.getToken(), OptionalLong.of(0)),
+                ReadOptions.createForAction(exchange.getToken()),
+                exchange::tryReservePayout,
                 promise::complete);
         return promise.future().compose(response -> {
             exchange.setToken(response.token());
             for (int index = 0; index < lookups.size(); index++) {
                 Item<StoredPayout> found = Item.from(response.results().get(index));
-                if (found.problem() == null) {
-                    lookups.get(index).accountId =
-                            found.getOrThrow().getEvidence().getAccountId();
-                } else {
-                    lookups.get(index).result = found;
+                Task task = lookups.get(index);
+                if (found.problem() != null) {
+                    task.result = found;
+                } else if (task.accountId == null) {
+                    task.accountId = found.getOrThrow().getEvidence().getAccountId();
                 }
             }
             return Future.succeededFuture();
@@ -131,7 +132,8 @@ final class PayoutActionBatch {
     }
 
     private Future<Void> commitTasks(int shard, List<Task> tasks) {
-        List<OperatorAction> actions = tasks.stream().map(task -> task.action).toList();
+        OperatorActionList.Builder actions = OperatorActionList.newBuilder();
+        tasks.forEach(task -> actions.addActions(task.action).addAccountIds(requireNonNull(task.accountId)));
         return client.performActions(exchange, shard, actions).transform(results -> {
             if (results.failed() && !(results.cause() instanceof Problem)) {
                 return Future.failedFuture(results.cause());

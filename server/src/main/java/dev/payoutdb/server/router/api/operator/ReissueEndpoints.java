@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Pays failed payouts again from their stored requests. The primary checks each replacement again when it is written. */
@@ -61,22 +60,21 @@ public final class ReissueEndpoints {
     private void reissueKeys(
             Exchange exchange, List<String> keys, Exchange.Continuation<List<Item<WrittenPayout>>> continuation) {
         exchange.reserveItems(keys.size());
-        router.readPayouts(
-                keys, new ReadOptions(exchange.getToken(), OptionalLong.of(0)), exchange.createCallback(response -> {
-                    exchange.setToken(response.token());
-                    List<Item<StoredPayout>> originals =
-                            response.results().stream().map(Item::from).toList();
-                    exchange.reserveLargePayouts(Item.getValues(originals).stream());
-                    borrowBodies(
+        router.readPayouts(keys, ReadOptions.createForAction(exchange.getToken()), exchange.createCallback(response -> {
+            exchange.setToken(response.token());
+            List<Item<StoredPayout>> originals =
+                    response.results().stream().map(Item::from).toList();
+            exchange.reserveLargePayouts(Item.getValues(originals).stream());
+            borrowBodies(
+                    exchange,
+                    originals,
+                    completed -> submitReissues(
                             exchange,
-                            originals,
-                            completed -> submitReissues(
-                                    exchange,
-                                    completed.stream()
-                                            .map(original -> createSubmission(exchange, original))
-                                            .toList(),
-                                    continuation));
-                }));
+                            completed.stream()
+                                    .map(original -> createSubmission(exchange, original))
+                                    .toList(),
+                            continuation));
+        }));
     }
 
     /** Gives each unresolved reissue the body of the payout that it replaces, which differs only in the keys. */
@@ -93,9 +91,7 @@ public final class ReissueEndpoints {
             return;
         }
         router.readPayouts(
-                sourceKeys,
-                new ReadOptions(exchange.getToken(), OptionalLong.of(0)),
-                exchange.createCallback(response -> {
+                sourceKeys, ReadOptions.createForAction(exchange.getToken()), exchange.createCallback(response -> {
                     Iterator<Result<StoredPayout>> sources = response.results().iterator();
                     List<Item<StoredPayout>> completed = new ArrayList<>();
                     for (Item<StoredPayout> original : originals) {

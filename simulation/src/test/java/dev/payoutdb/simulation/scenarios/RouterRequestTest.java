@@ -1,0 +1,158 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.ReadOptions;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Results;
+import dev.payoutdb.simulation.workload.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What a request gets when its router resends it, relays it, or meets a switchover. */
+class RouterRequestTest extends Scenario {
+    @SeededTest
+    void reportsAPayoutAsNewAlthoughTheRouterResentIt(long seed) {
+        start(seed);
+        PayoutRequest request = createRequest();
+        PacketFilter replies = network.dropPackets(packet -> packet.hasKind(MessageCase.WRITE_REPLY));
+        List<Result<WrittenPayout>> results = new ArrayList<>();
+        createSession().writePayouts(List.of(request, request), results::addAll);
+        awaitMatch(replies);
+        replies.remove();
+        runUntil("the write is answered", () -> !results.isEmpty());
+        results.add(tryWriteOnce(createSession(), request));
+
+        assertThat(results).map(RouterRequestTest::isReplayed).containsExactly(false, true, true);
+    }
+
+    @SeededTest
+    void reportsAPayoutAsNewAlthoughTheNextPrimaryAnswers(long seed) {
+        start(seed);
+        PacketFilter replies = network.dropPackets(matchFrom(firstPrimary, MessageCase.WRITE_REPLY));
+        List<Result<WrittenPayout>> results = sendWrite(createSession(), createRequest());
+        awaitMatch(replies);
+        firstPrimary.crash();
+        runUntil("the write is answered", () -> !results.isEmpty());
+
+        assertThat(results).map(RouterRequestTest::isReplayed).containsExactly(false);
+    }
+
+    private static boolean isReplayed(Result<WrittenPayout> result) {
+        return Results.findValue(result).orElseThrow().replayed();
+    }
+
+    @SeededTest
+    void writesThroughARelayWithATokenOfTwoEpochs(long seed) {
+        start(seed);
+        Session session = createSession();
+        write(session, createRequest());
+        awaitPromotionAfter(() -> operator.switchOver(0, eastReplica.getName()));
+        Session laterSession = createSession();
+        write(laterSession, createRequest());
+        cutRegionsApart();
+        write(laterSession, createRequest());
+        session.setToken(session.getToken().merge(laterSession.getToken()));
+        assertThat(session.getToken().getPoints(0)).hasSize(2);
+
+        assertThat(tryWriteOnce(session, createRequest())).isInstanceOf(Result.Success.class);
+
+        assertThat(session.getToken().getPoints(0)).hasSize(1);
+    }
+
+    @SeededTest
+    void findsThePayoutOfAnActionThroughARelay(long seed) {
+        start(seed);
+        cutRegionsApart();
+        Session session = createSession();
+        String key = write(session, createRequest());
+        Machine router = getMachine("router-west");
+        restart(router);
+        cluster.runFor(2_000);
+        SessionToken token = session.getToken();
+
+        BatchResponse<StoredPayout> response = awaitResult(onResponse -> router.getLoop()
+                .runTask(() ->
+                        router.getRouter().readPayouts(List.of(key), ReadOptions.createForAction(token), onResponse)));
+
+        assertThat(Results.findValue(response.results().getFirst())).isPresent();
+        assertRefused(tryRead(session, key, ZERO_BUDGET));
+    }
+
+    private void cutRegionsApart() {
+        network.dropPackets(
+                SimulatedCluster.matchPartition(cluster.getMachines(Site.EAST), cluster.getMachines(Site.WEST)));
+        cluster.runFor(2_000);
+    }
+
+    @SeededTest
+    void commitsEveryActionThatMeetsASwitchover(long seed) {
+        start(seed);
+        List<String> keys = writeUnsentPayouts(100);
+        List<Result<AdminReply>> results = new ArrayList<>();
+        long epoch = getModel().getEpoch();
+
+        operator.switchOver(0, "");
+        for (String key : keys) {
+            sendCancellation(key, "", results::add);
+            cluster.runFor(5);
+        }
+        runUntil("every action is answered", () -> results.size() == keys.size());
+
+        assertThat(getModel().getEpoch()).isGreaterThan(epoch);
+        assertThat(results)
+                .map(result -> Results.findValue(result)
+                        .filter(reply -> reply.getActionResultsCount() == 1)
+                        .<Object>map(
+                                reply -> reply.getActionResults(0).getPayout().getState())
+                        .orElse(result))
+                .containsOnly(PayoutState.CANCELLED);
+    }
+
+    @SeededTest
+    void cancelsNoPayoutOfAnotherAccount(long seed) {
+        start(seed);
+        String key = writeUnsentPayouts(1).getFirst();
+
+        Result<AdminReply> result = awaitResult(onResult -> sendCancellation(key, "another-account", onResult));
+
+        assertThat(Results.findValue(result).orElseThrow().getActionResults(0).getCode())
+                .isEqualTo(AdminResult.Code.NOT_FOUND);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PENDING);
+    }
+
+    private List<String> writeUnsentPayouts(int count) {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        return writePayouts(count);
+    }
+
+    private void sendCancellation(String key, String accountId, Consumer<Result<AdminReply>> onResult) {
+        OperatorAction.Builder action = OperatorAction.newBuilder().setCancelIdempotencyKey(key);
+        action.getAttributionBuilder().setActor("operator").setReason("test");
+        OperatorActionList.Builder actions = OperatorActionList.newBuilder().addActions(action);
+        if (!accountId.isEmpty()) {
+            actions.addAccountIds(accountId);
+        }
+        Machine router = getMachine("router-east");
+        AdminRequest request = AdminRequest.newBuilder().setAct(actions).build();
+        router.getLoop().runTask(() -> router.getRouter().sendToPrimary(0, request, 5_000, onResult));
+    }
+}
