@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.payoutdb.client.model.Page;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -50,7 +51,8 @@ public final class ApiJson {
 
     @SuppressWarnings("TypeParameterUnusedInFormals") // JavaType, unlike Class, has no type parameter.
     static <T> T decode(byte[] json, JavaType type) throws IOException {
-        return MAPPER.readValue(json, type);
+        // A bank may cut a name inside a character, which must not hide the rest of its page.
+        return MAPPER.readValue(new String(json, StandardCharsets.UTF_8), type);
     }
 
     /** Decodes {@code json}, and ignores the fields that {@code type} lacks. */

@@ -1,10 +1,13 @@
 package dev.payoutdb.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.PayoutState;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +24,7 @@ public final class ProviderClient implements AutoCloseable {
      * @param invalidReason empty for a valid receipt. An invalid one has only its ID and its key, either of which may be empty.
      * @param isReturn whether the money of an earlier receipt came back. The result is then {@code DECLINED}.
      * @param receivedAt the provider's text, which may be empty
+     * @param returnedReceiptId the receipt whose money came back, or empty
      */
     public record Receipt(
             String receiptId,
@@ -31,7 +35,8 @@ public final class ProviderClient implements AutoCloseable {
             PayoutState result,
             String invalidReason,
             boolean isReturn,
-            String receivedAt) {
+            String receivedAt,
+ String returnedReceiptId) {
         /** Returns the time of the arrival, unless the provider gave none in RFC 3339. */
         public Optional<Instant> findReceivedAt() {
             try {
@@ -42,7 +47,7 @@ public final class ProviderClient implements AutoCloseable {
         }
     }
 
-    record Receipts(List<Receipt> receipts) {}
+    record Receipts(@Nullable List<Receipt> receipts, @Nullable String nextCursor) {}
 
     public ProviderClient(ClientOptions options) {
         executor = new RequestExecutor(options, Transport.ServerKind.PROVIDER);
@@ -52,21 +57,36 @@ public final class ProviderClient implements AutoCloseable {
     public Listing<Receipt> listReceipts(@Nullable String afterReceiptId) {
         Listing<Receipt> log = executor.list(
                 ApiRequest.addParameter("/v1/receipts", "after", afterReceiptId), new SessionTokens(), Receipt.class);
-        // Some banks mark the end of the log by repeating the request's cursor, instead of by a null cursor.
         return new Listing<>((cursor, limit, allowPartial) -> {
             Page<Receipt> page = log.getPage(cursor, limit);
-            String nextCursor = page.nextCursor();
-            return nextCursor != null && (nextCursor.isEmpty() || nextCursor.equals(cursor))
-                    ? new Page<>(page.data(), null)
-                    : page;
+            return isLastPage(cursor, page.nextCursor()) ? new Page<>(page.data(), null) : page;
         });
     }
 
-    /** Returns every receipt of {@code keys}, duplicates included. */
+    /** Some banks mark the last page by repeating the request's cursor, instead of by a null cursor. */
+    private static boolean isLastPage(@Nullable String cursor, @Nullable String nextCursor) {
+        return nextCursor == null || nextCursor.isEmpty() || nextCursor.equals(cursor);
+    }
+
+    /** Returns every receipt of {@code keys}, duplicates included, from all pages of the lookup. */
     public List<Receipt> lookUpReceipts(List<String> keys) {
-        ApiRequest request =
-                new ApiRequest(ApiRequest.Kind.READ, "/v1/receipts/lookup", Map.of("idempotency_keys", keys));
-        return executor.execute(request, new SessionTokens(), Receipts.class).receipts();
+        List<Receipt> receipts = new ArrayList<>();
+        String cursor = null;
+        while (true) {
+            ApiRequest request = new ApiRequest(
+                    ApiRequest.Kind.READ,
+                    "/v1/receipts/lookup",
+                    cursor == null
+                            ? Map.of("idempotency_keys", keys)
+                            : Map.of("idempotency_keys", keys, "cursor", cursor),
+                    (reply, isAuthentic) -> ((Receipts) reply).receipts() != null);
+            Receipts page = executor.execute(request, new SessionTokens(), Receipts.class);
+            receipts.addAll(requireNonNull(page.receipts()));
+            if (isLastPage(cursor, page.nextCursor())) {
+                return receipts;
+            }
+            cursor = page.nextCursor();
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.payoutdb.client.ProviderClient.Receipt;
 import dev.payoutdb.client.model.PayoutState;
 import java.io.IOException;
 import java.util.Currency;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -33,6 +34,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         String currency = "";
         String result = "";
         String receivedAt = "";
+        String returnedReceiptId = "";
         long amountMinor = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
@@ -40,9 +42,10 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
                 case "receipt_id" -> receiptId = readText(parser);
                 case "idempotency_key" -> key = readText(parser);
                 case "account_id" -> accountId = readText(parser);
-                case "currency" -> currency = readText(parser);
-                case "result" -> result = readText(parser);
+                case "currency" -> currency = readText(parser).toUpperCase(Locale.ROOT);
+                case "result" -> result = readText(parser).toLowerCase(Locale.ROOT);
                 case "received_at" -> receivedAt = readText(parser);
+                case "returned_receipt_id" -> returnedReceiptId = readText(parser);
                 case "amount_minor" -> amountMinor = readLong(parser);
                 default -> {}
             }
@@ -64,7 +67,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         } else {
             PayoutState state = result.equals("paid") ? PayoutState.PAID : PayoutState.DECLINED;
             return new Receipt(
-                    receiptId, key, accountId, amountMinor, currency, state, "", result.equals("returned"), receivedAt);
+                    receiptId, key, accountId, amountMinor, currency, state, "", result.equals("returned"), receivedAt, returnedReceiptId);
         }
         return createInvalidReceipt(receiptId, key, invalidReason, receivedAt);
     }
@@ -75,7 +78,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
     }
 
     private static Receipt createInvalidReceipt(String receiptId, String key, String reason, String receivedAt) {
-        return new Receipt(receiptId, key, "", 0, "", PayoutState.UNCERTAIN, reason, false, receivedAt);
+        return new Receipt(receiptId, key, "", 0, "", PayoutState.UNCERTAIN, reason, false, receivedAt, "");
     }
 
     /** Returns an empty string for null, a structure, or a value that is too long. */

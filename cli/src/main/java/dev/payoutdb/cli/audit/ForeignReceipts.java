@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The receipts that an operator has attributed to another system. If one has a payout after all, the audit's lookup finds it. */
+/** The receipts that an operator has attributed to another system, and their returns. If one has a payout after all, the audit's lookup finds it. */
 final class ForeignReceipts {
     private final List<String> keyPrefixes;
 
@@ -26,7 +26,9 @@ final class ForeignReceipts {
     boolean contains(ProviderClient.Receipt receipt) {
         return keyPrefixes.stream().anyMatch(receipt.idempotencyKey()::startsWith)
                 || (!acceptedHashes.isEmpty()
-                        && acceptedHashes.contains(computeHash(receipt.idempotencyKey(), receipt.receiptId())));
+                        && acceptedHashes.contains(computeHash(
+                                receipt.idempotencyKey(),
+                                receipt.isReturn() ? receipt.returnedReceiptId() : receipt.receiptId())));
     }
 
     private static long computeHash(@Nullable String key, @Nullable String receiptId) {

@@ -107,6 +107,12 @@ final class KeyRecords {
             if (!receipts.isEmpty()) {
                 findings.add(
                         new Finding(Finding.Kind.RECEIPT_WITHOUT_PAYOUT, key, describeReceipt(receipts.getFirst())));
+            } else if (bankReturn != null) {
+                findings.add(new Finding(
+                        Finding.Kind.RECEIPT_WITHOUT_PAYOUT,
+                        key,
+                        "receipt %s returned %s from %s, and the log lacks that payment"
+                                .formatted(bankReturn.receiptId(), bankReturn.formatAmount(), bankReturn.accountId())));
             }
         } else if (isReceiptMissing()) {
             findings.add(new Finding(

@@ -73,7 +73,38 @@ class InvalidReceiptTest {
                 .containsExactly("paid_without_receipt", "invalid_receipt");
     }
 
+    @Test
+    void readsReceiptAsTheGatewayDoes() throws IOException {
+        String receipt = VALID.replace("paid", "PAID").replace("USD", "usd").replace("}", ", \"name\": \"M\u00c3\"}");
+
+        assertThat(runAudit(List.of(receipt), 0).get("balanced").asBoolean()).isTrue();
+    }
+
+    @Test
+    void findsSecondArrivalOnSecondPageOfLookup() throws IOException {
+        String lateReceipt = VALID.replace("r1", "r2").replace("}", ", \"received_at\": \"2027-02-01T00:00:00Z\"}");
+
+        assertThat(runAudit(List.of(VALID, lateReceipt), 4, "--before=2027-01-01")
+                        .findValuesAsText("kind"))
+                .containsExactly("duplicate");
+    }
+
+    @Test
+    void ignoresReturnOnlyOfAcceptedReceipt() throws IOException {
+        String accepted = OTHER.replace("\"b\"", "\"earlier\"");
+        String bankReturn = accepted.replace("r2", "r3").replace("\"paid\"", "\"returned\", \"returned_receipt_id\": \"r2\"");
+
+        assertThat(runAudit(List.of(accepted, VALID, bankReturn), 0).findValuesAsText("returned_minor"))
+                .containsExactly("0");
+        assertThat(runAudit(List.of(VALID, bankReturn.replace("earlier", "b"))).findValuesAsText("kind"))
+                .containsExactly("receipt_without_payout");
+    }
+
     private JsonNode runAudit(List<String> log) throws IOException {
+        return runAudit(log, 4);
+    }
+
+    private JsonNode runAudit(List<String> log, int expectedExitCode, String... options) throws IOException {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 0,
@@ -83,7 +114,7 @@ class InvalidReceiptTest {
         try {
             String url = "http://127.0.0.1:" + server.getAddress().getPort();
             Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
-            return CommandRun.run(
+            return CommandRun.run(Stream.concat(Stream.of(
                             "audit",
                             "--json",
                             "--settle-timeout=0",
@@ -91,8 +122,8 @@ class InvalidReceiptTest {
                             "--url=" + url,
                             "--token-file=" + tokenFile,
                             "--provider-url=" + url,
-                            "--provider-token-file=" + tokenFile)
-                    .expectExit(4)
+                            "--provider-token-file=" + tokenFile), Stream.of(options)).toArray(String[]::new))
+ .expectExit(expectedExitCode)
                     .parseJson();
         } finally {
             server.stop(0);
@@ -101,6 +132,8 @@ class InvalidReceiptTest {
 
     private static void sendReply(HttpExchange exchange, List<String> log) throws IOException {
         String path = exchange.getRequestURI().getPath();
+        boolean isFirstPage = !new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("cursor");
+        String nextCursor = path.equals("/v1/receipts/lookup") && isFirstPage ? "\"second\"" : "null";
         String items = switch (path) {
             case "/v1/shards" -> "{\"shard\": 0, \"epoch\": 1, \"nodes\": []}";
             case "/v1/payouts" ->
@@ -108,12 +141,15 @@ class InvalidReceiptTest {
 
             case "/v1/receipts" ->
                 String.join(",", selectAfter(log, exchange.getRequestURI().getQuery()));
-            case "/v1/receipts/lookup" -> String.join(",", log);
+            case "/v1/receipts/lookup" -> String.join(",", isFirstPage ? log.subList(0, 1) : log.subList(1, log.size()));
+            case "/v1/unexplained-receipts" ->
+                "{\"kind\": \"unknown_key\", \"idempotency_key\": \"earlier\", \"receipt_id\": \"r2\", \"accepted\": true}";
             default -> "";
         };
-        byte[] body = "{\"other_system_key_prefixes\": [], \"%s\": [%s]}"
-                .formatted(path.equals("/v1/receipts/lookup") ? "receipts" : "data", items)
-                .getBytes(StandardCharsets.UTF_8);
+        // In this encoding, a character outside ASCII is invalid UTF-8.
+        byte[] body = "{\"other_system_key_prefixes\": [], \"next_cursor\": %s, \"%s\": [%s]}"
+                .formatted(nextCursor, path.equals("/v1/receipts/lookup") ? "receipts" : "data", items)
+                .getBytes(StandardCharsets.ISO_8859_1);
         try (exchange) {
             exchange.getResponseHeaders()
                     .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
