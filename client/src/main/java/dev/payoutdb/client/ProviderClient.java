@@ -36,7 +36,7 @@ public final class ProviderClient implements AutoCloseable {
             String invalidReason,
             boolean isReturn,
             String receivedAt,
- String returnedReceiptId) {
+            String returnedReceiptId) {
         /** Returns the time of the arrival, unless the provider gave none in RFC 3339. */
         public Optional<Instant> findReceivedAt() {
             try {
@@ -47,7 +47,8 @@ public final class ProviderClient implements AutoCloseable {
         }
     }
 
-    record Receipts(@Nullable List<Receipt> receipts, @Nullable String nextCursor) {}
+    record Receipts(
+            @Nullable List<Receipt> receipts, @Nullable String nextCursor) {}
 
     public ProviderClient(ClientOptions options) {
         executor = new RequestExecutor(options, Transport.ServerKind.PROVIDER);

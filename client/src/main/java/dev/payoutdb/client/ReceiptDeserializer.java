@@ -67,7 +67,16 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         } else {
             PayoutState state = result.equals("paid") ? PayoutState.PAID : PayoutState.DECLINED;
             return new Receipt(
-                    receiptId, key, accountId, amountMinor, currency, state, "", result.equals("returned"), receivedAt, returnedReceiptId);
+                    receiptId,
+                    key,
+                    accountId,
+                    amountMinor,
+                    currency,
+                    state,
+                    "",
+                    result.equals("returned"),
+                    receivedAt,
+                    returnedReceiptId);
         }
         return createInvalidReceipt(receiptId, key, invalidReason, receivedAt);
     }

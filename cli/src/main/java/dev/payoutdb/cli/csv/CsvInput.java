@@ -63,7 +63,8 @@ public final class CsvInput implements Closeable {
     /** The first row above the header that counts as a title only because no key has a space, or 0. */
     private long spacedTitleRowNumber;
 
-    private record Header(char separator, long lineNumber, List<String> columns, List<String> missingColumns) {}
+    private record Header(
+            char separator, long lineNumber, List<String> cells, List<String> columns, List<String> missingColumns) {}
 
     /** A data row. {@code number} counts from 1, as a spreadsheet shows it. */
     public record Row(long number, List<String> columns, List<String> cells) {
@@ -160,6 +161,11 @@ public final class CsvInput implements Closeable {
 
     public List<String> getColumns() {
         return header.columns();
+    }
+
+    /** Returns the header of a required {@code column} as the file has it, with the symbols that its name lacks. */
+    public String getHeaderText(String column) {
+        return header.cells().get(header.columns().indexOf(column));
     }
 
     /** Returns the file's columns that are neither in {@code usedColumns} nor dismissed by an option. It also checks those options. */
@@ -308,7 +314,7 @@ public final class CsvInput implements Closeable {
     }
 
     private Header findHeader(String start, List<String> requiredColumns) {
-        Header closest = new Header(',', 0, List.of(), requiredColumns);
+        Header closest = new Header(',', 0, List.of(), List.of(), requiredColumns);
         for (int index = 0;
                 index < SEPARATORS.length() && !closest.missingColumns().isEmpty();
                 index++) {
@@ -320,7 +326,8 @@ public final class CsvInput implements Closeable {
                         .filter(column -> !columns.contains(column))
                         .toList();
                 if (missingColumns.size() < closest.missingColumns().size()) {
-                    closest = new Header(separator, record.getStartingLineNumber(), columns, missingColumns);
+                    closest = new Header(
+                            separator, record.getStartingLineNumber(), record.getFields(), columns, missingColumns);
                 }
             }
         }

@@ -65,6 +65,11 @@ final class AmountParser {
                         .replace("D", decimal));
     }
 
+    /** Returns an empty string if the symbol of {@code currency} is not known. */
+    static String getSymbol(Currency currency) {
+        return SYMBOLS.getOrDefault(currency.getCurrencyCode(), "");
+    }
+
     long parseMinorUnits(String cell, Currency currency) throws InvalidRowException {
         return parseAmount(cell, currency).minorUnits();
     }
@@ -74,8 +79,7 @@ final class AmountParser {
             throw new InvalidRowException("amount must have 1 to %d characters".formatted(MAX_LENGTH));
         }
         String text = removeAffix(
-                removeAffix(SPACES.matcher(cell).replaceAll(" "), currency.getCurrencyCode()),
-                SYMBOLS.getOrDefault(currency.getCurrencyCode(), ""));
+                removeAffix(SPACES.matcher(cell).replaceAll(" "), currency.getCurrencyCode()), getSymbol(currency));
         Reading reading = selectReading(cell, text, currency);
         BigDecimal amountMinor = reading.majorUnits()
                 .movePointRight(currency.getDefaultFractionDigits())

@@ -17,7 +17,10 @@ final class IdentifierCells {
     private static final Pattern PLACEHOLDER = Pattern.compile(
             "(?i)n/a|<na>|\\(?(null|nil|none|blank|undefined)\\)?|(?-i:nan|NaN)|\\\\N|tb[acd]|unknown|[^\\p{L}\\p{N}]+");
     /** Spreadsheets keep 15 significant digits, and replace the rest by zeros. */
-    private static final Pattern TRUNCATED_NUMBER = Pattern.compile("[1-9]\\d{14}0+");
+    private static final Pattern TRUNCATED_NUMBER = Pattern.compile("0*[1-9]\\d{14}0+");
+
+    /** National formats whose last group is often zero, such as New Zealand's, have groups of unequal lengths. */
+    private static final Pattern GROUPED_NUMBER = Pattern.compile("\\d{1,4}([- ]\\d{3,4}){3,}([- ]\\d\\d?)?");
 
     private static final Pattern SHORT_ROUTING_NUMBER = Pattern.compile("[1-9]\\d{4,7}");
     private static final int ABA_LENGTH = 9;
@@ -48,8 +51,8 @@ final class IdentifierCells {
                 : null;
     }
 
-    /** Returns a routing or account number. {@code isTrusted} accepts long numbers that end in zeros. */
-    static String parseBankNumber(String column, String cell, boolean isTrusted) throws InvalidRowException {
+    /** Returns a routing or account number. */
+    static String parseBankNumber(String column, String cell) throws InvalidRowException {
         String text = parseIdentifier(column, CsvCells.removeTextMarker(cell));
         if (FORMATTED_NUMBER.matcher(text).matches()) {
             throw new InvalidRowException(column
@@ -59,13 +62,14 @@ final class IdentifierCells {
         if (ERROR_VALUE.matcher(text).matches()) {
             throw new InvalidRowException(column + " is a spreadsheet's formula or error value." + REMEDY);
         }
-        boolean isMarkedAsText = text.length() < cell.length();
-        if (!isTrusted && !isMarkedAsText && TRUNCATED_NUMBER.matcher(text).matches()) {
-            throw new InvalidRowException(
-                    column
-                            + " has only zeros after its 15th digit, as when a spreadsheet has rounded it. If it is right, pass --trust-long-numbers.");
-        }
         return text;
+    }
+
+    /** Returns whether {@code cell} may be a rounded number, also if a number format has padded or grouped it. */
+    static boolean mayBeRounded(String cell) {
+        return TRUNCATED_NUMBER
+                .matcher(GROUPED_NUMBER.matcher(cell).matches() ? cell.replaceAll("\\D", "") : cell)
+                .matches();
     }
 
     /** Refuses a US routing number that becomes valid when leading zeros are added. */

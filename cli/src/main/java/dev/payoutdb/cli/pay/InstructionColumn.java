@@ -2,135 +2,171 @@ package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
-import java.text.ParsePosition;
-import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A column that {@code pay} does not use. Every row is paid as a credit, at once, so a cell that says otherwise is refused. It is
- * thread-safe.
+ * A column that {@code pay} does not use. Every row is paid as a credit, at once, so a cell that says otherwise is refused. The words
+ * of the header select the rule, in any order and beside any others. It is thread-safe.
  */
 final class InstructionColumn {
-    private static final String PAYMENT = "((pay|payment|payout|transaction|txn|tran|transfer|entry|row|record)_)?";
+    /** Words that name the payment itself or a format, and so do not change what a header asks. */
+    private static final Pattern NEUTRAL_WORD = Pattern.compile(
+            "(?<![a-z])(payment|payout|payroll|payrun|wages?|salary|transaction|txn|tran|transfer|entry|row|record|line|item|batch|run|ach|bank|current|final"
+                    + "|is|to|of|for|the|this|be|ok|should|flag|ind|indicator|y|n|yn|yes|(?<=yes_)no|true|false|[dmy]{1,8}|iso|utc|local|time|[^a-z_]+)(?![a-z])");
 
-    private static final Predicate<String> DATE_NAME = compilePredicate(
-            "date|payday|not_before|(hold|defer|delay)_until|(\\w+_)?(execut(e|ion)|exec|effective(_entry)?|value|pay|payment|payout|due|scheduled?"
-                    + "|settlement|release|send|process(ing)?|transfer|transaction|deposit|check|credit|disbursement)_?(date|day|dt|on|at|for|after)");
-    private static final Predicate<String> DIRECTION_NAME = compilePredicate(
-            PAYMENT + "(direction|sign)|(debit_(or_)?credit|credit_(or_)?debit|dr_?cr|cr_?dr|d_c|c_d|cdt_dbt)(_\\w+)?");
-    private static final Predicate<String> TYPE_NAME =
-            compilePredicate(PAYMENT + "(type|kind|action|operation)|(transaction|txn|tran)_code");
+    private static final Predicate<String> DATE_WORD =
+            compileWords("(\\w*(?<!up|vali|man|candi))?date|day|dt|payday|when|until|not before");
+    private static final Predicate<String> EXECUTION_WORD = compileWords(
+            "(execut(e|ion)|exec|effective|value|pay|payable|payment|payout|payroll|due|scheduled?|settle(ment)?|release|send|process(ing)?|transfer"
+                    + "|transaction|deposit|check|cheque|credit|disburse(ment)?|post(ing)?|hold|defer|delay)(date|day|dt)?|not before");
+    private static final Predicate<String> TIME_PREPOSITION = compileWords("(on|at|after)$|(scheduled?|due) for");
+    private static final Predicate<String> OTHER_DATE_WORD = compileWords(
+            "period|week|start(ing)?|begin|end(s|ing)?|through|thru|next|last|prior|previous|expir\\w*|valid|contract|review|renewal|anniversary"
+                    + "|retire\\w*|term(ination)?|leav(e|ing)|hire|birth\\w*|dob|probation|rate|increase|frequency|ytd|to date|per|id|number|no");
+    private static final Predicate<String> DIRECTION_WORD =
+            compileWords("direction|debit (or )?credit|credit (or )?debit|dr ?cr|cr ?dr|cdt dbt|^(d c|c d)");
+    private static final Predicate<String> TYPE_WORD = compileWords("type|kind|action|operation|instruction|status");
+    private static final Predicate<String> STOP_WORD = compileWords(
+            "(on)?hold|held|(do ?not|don ?t|no) ?(pay|send|process|release)|dnp|skip(ped)?|excluded?|void(ed)?|cancel(l?ed)?|stop(ped)?|suspend(ed)?"
+                    + "|blocked|frozen|freeze|revers(al|ed?)|already paid|paid already|deleted|prenote|rejected|(un|not )(approved|authori[sz]ed)|pending approval");
+    private static final Predicate<String> RELEASE_WORD = compileWords(
+            "approv(e[dr]?|al)|authori[sz](e[dr]?|ation)|released|ready|sign(ed)? ?off|(ok|cleared) (to|for) pay\\w*");
+    private static final Predicate<String> ATTRIBUTE_WORD =
+            compileWords("by|on|at|date|time|id|number|no$|code|ref(erence)?|level|approver|authori[sz]er");
+    private static final Predicate<String> DESCRIPTIVE_WORD =
+            compileWords("hours|overtime|notes?|comments?|required|needed|name");
+    private static final Predicate<String> LABEL_NAME =
+            compilePredicate(".*(name|title|department|dept|team|division|cent(er|re)|city|method)");
+
+    /** These are flags only by themselves: "Paid" is one, and "Paid leave" is not. */
     private static final Predicate<String> STOP_FLAG_NAME = compilePredicate(
-            "(is_)?" + PAYMENT
-                    + "((on_)?hold|held|do_?not_\\w+|don_?t_\\w+|no_pay|skip(ped)?|excluded?|ignored?|void(ed)?|cancel(l?ed)?|stop(ped)?"
-                    + "|suspend(ed)?|block(ed)?|frozen|revers(al|ed?)|debit|(already_)?paid|deleted?|test|draft|prenote)(_pay|_payment|_flag|_row)?");
-    private static final Predicate<String> RELEASE_FLAG_NAME = compilePredicate("(is_|ok_to_|ready_to_|should_|to_)?"
-            + PAYMENT + "(pay|approv(ed?|al)|authori[sz]ed|included?|released?|ready|send)(_flag|_status|_y_n)?");
-    private static final Predicate<String> STATUS_NAME = compilePredicate(PAYMENT + "status");
-    private static final Predicate<String> DESCRIPTIVE_NAME =
-            compilePredicate("\\w*(name|title|department|dept|team|division|cent(er|re)|city|method)");
+            "(pay )?(do ?not \\w+|don ?t \\w+|ignored?|block|debit|paid|sent|processed|delete|test|draft|pending)( pay| status)?");
+
+    private static final Predicate<String> RELEASE_FLAG_NAME = compilePredicate(
+            "(pay )?(pay|payable|included?|release|send|process|confirmed)( now| pay| in| in pay| status)?");
 
     private static final Predicate<String> STOP_VALUE = compilePredicate(
-            "(direct |ach )?debit|dbit|revers(al|ed?)|claw ?back|charge ?back|withdrawal|prenote|void(ed)?|cancel(l?ed)?|(on[-_ ]?)?hold|held"
-                    + "|hold (pay|until|for)\\w*\\b.*|stop(ped)?( pay\\w*)?|skip(ped)?|excluded?|rejected|blocked|already paid|.*\\b(do[-_ ]not|don.t)[-_ ](pay|send|process|release)\\b.*");
+            "\\W*((direct |ach )?(debit|revers(al|ed?))|dbit|claw ?back|charge ?back|withdrawal|prenote|void(ed)?|cancel(l?ed)?|(on[-_ ]?)?hold|held"
+                    + "|stop(ped)?|skip(ped)?|excluded?|rejected|blocked|suspended|frozen|unapproved)(\\W*|\\s*[-:;,(].*)"
+                    + "|hold\\b.*|.*\\b((do[-_ ]not|don.?t|not to be)[-_ ](pay|paid|send|sent|process|release)|on[-_ ]?hold|(hold|stop) (the |this )?pay\\w*|please hold"
+                    + "|(pay|payment|payroll) (hold|held|stopped)|already paid|(pending|awaiting|needs) approval|not (yet )?approved)\\b.*");
+    private static final Predicate<String> STOP_TYPE_VALUE = STOP_VALUE.or(
+            compileWords(
+                    "debit(?! card)|dbit|revers(al|ed?)|claw ?back|charge ?back|withdrawal|pre ?note|void(ed)?|cancel(l?ed)?|hold|held|stop(ped)?|skip(ped)?|rejected|blocked|suspended|frozen"));
     /** The numbers are ACH's transaction codes for debits and prenotifications. */
     private static final Predicate<String> DEBIT_CODE =
             compilePredicate("d|dr|db|dd|collect(ion)?|pull|.*\\bdebit\\b.*|[23][378]");
 
     private static final Predicate<String> CREDIT_VALUE =
             compilePredicate("|c|cr|crdt|credit|\\+|out(bound|going)?|push");
-    private static final Predicate<String> FALSE_VALUE = compilePredicate("|-|n|no|f|false|0+([.,]0+)?");
+    private static final Predicate<String> FALSE_VALUE =
+            compilePredicate("|-|n|no|f|false|none|n/a|no hold|not on hold|released|0+([.,]0+)?");
+    private static final Predicate<String> MISSING_APPROVAL_VALUE =
+            STOP_VALUE.or(compilePredicate("|-|n|no|false|none|n/a|tb[acd]|pending.*|awaiting.*"));
     private static final Predicate<String> RELEASE_VALUE = compilePredicate(
             "y|yes|t|true|x|ok|pay|approved|authori[sz]ed|released?|ready( to pay)?|active|new|valid|confirmed|final|\\D?[1-9][\\d.,]*");
 
-    private static final List<DateTimeFormatter> DATE_FORMATS = Stream.of(
-                    "uuuu M d",
-                    "uuuuMMdd",
-                    "M d uuuu",
-                    "d M uuuu",
-                    "M d uu",
-                    "d M uu",
-                    "d MMM uuuu",
-                    "d MMMM uuuu",
-                    "d MMM uu",
-                    "MMM d uuuu",
-                    "MMMM d uuuu")
-            .map(pattern -> new DateTimeFormatterBuilder()
-                    .parseCaseInsensitive()
-                    .appendPattern(pattern)
-                    .toFormatter(Locale.US))
-            .toList();
+    private static final Predicate<String> FOUR_DIGIT_YEAR_DATE =
+            compilePredicate("20\\d\\d[-/.]\\w+[-/.]\\d.*|.{3,24}[-/., ]20\\d\\d(\\D.*)?");
+
+    private static final int MAX_CACHED_CELL_COUNT = 10_000;
 
     private final String name;
+    private final LocalDate today;
     private final Predicate<String> permitsPayment;
-    private final String cause;
+    private final boolean isExecutionDate;
+    private final boolean mayBeExecutionDate;
 
-    /** Most files repeat one value, and a date is slow to parse. */
-    private volatile @Nullable String lastAcceptedCell;
+    /** Most columns repeat a few values, and a date is slow to parse. */
+    private final Set<String> acceptedCells = ConcurrentHashMap.newKeySet();
 
+    /** An empty {@code name} stands for a first column without a header. */
     InstructionColumn(String name, LocalDate today) {
         this.name = name;
-        boolean isDate = DATE_NAME.test(name);
-        permitsPayment = isDate ? cell -> cell.isEmpty() || isDue(cell, today) : selectValueRule(name);
-        cause = isDate ? "may be a future date" : "may mean that the row must not be paid";
+        this.today = today;
+        String words = name.replace('_', ' ');
+        String subject =
+                NEUTRAL_WORD.matcher(name).replaceAll("").replaceAll("_+", " ").strip();
+        mayBeExecutionDate = !OTHER_DATE_WORD.test(words);
+        isExecutionDate = mayBeExecutionDate
+                && (subject.equals("date")
+                        || (EXECUTION_WORD.test(words)
+                                && DATE_WORD.or(TIME_PREPOSITION).test(words)));
+        permitsPayment = isExecutionDate ? _ -> true : selectValueRule(words, subject);
     }
 
-    private static Predicate<String> selectValueRule(String name) {
-        if (DIRECTION_NAME.test(name)) {
+    /** {@code subject} has those {@code words} of the header that are not neutral. */
+    private static Predicate<String> selectValueRule(String words, String subject) {
+        if (DIRECTION_WORD.test(words) || subject.matches("(pay )?sign")) {
             return CREDIT_VALUE;
         }
-        if (TYPE_NAME.test(name)) {
-            return STOP_VALUE.or(DEBIT_CODE).negate();
+        if (subject.matches("(pay )?(type|kind|action|operation)") || words.matches("(transaction|txn|tran) code")) {
+            return STOP_TYPE_VALUE.or(DEBIT_CODE).negate();
         }
-        if (STOP_FLAG_NAME.test(name)) {
+        if (STOP_FLAG_NAME.test(subject) || (STOP_WORD.test(words) && !LABEL_NAME.test(words))) {
             return FALSE_VALUE;
         }
-        if (STATUS_NAME.test(name)) {
+        if (subject.matches("(pay |processing )?status( code)?")
+                || (subject.equals("state") && !words.matches("(bank )?state"))) {
             return RELEASE_VALUE.or(String::isEmpty);
         }
-        if (RELEASE_FLAG_NAME.test(name)) {
+        if (RELEASE_FLAG_NAME.test(subject)) {
             return RELEASE_VALUE;
         }
-        return DESCRIPTIVE_NAME.test(name) ? _ -> true : STOP_VALUE.negate();
+        if (RELEASE_WORD.test(words) && !DESCRIPTIVE_WORD.test(words)) {
+            return ATTRIBUTE_WORD.test(words) ? MISSING_APPROVAL_VALUE.negate() : RELEASE_VALUE;
+        }
+        if (TYPE_WORD.test(words)) {
+            return STOP_TYPE_VALUE.negate();
+        }
+        return LABEL_NAME.test(words) ? _ -> true : STOP_VALUE.negate();
     }
 
     void checkRow(CsvInput.Row row) throws InvalidRowException {
         String cell = row.getCell(name);
-        if (cell.equals(lastAcceptedCell)) {
+        if (acceptedCells.contains(cell)) {
             return;
         }
-        if (!permitsPayment.test(cell)) {
-            throw new InvalidRowException(
-                    "the column %s has \"%.40s\", which %s. Every row is paid at once, as a credit. Remove the row, or pass --ignore-column %s."
-                            .formatted(name, cell, cause, name));
+        if (mayBeFutureDate(cell)) {
+            throw createError(cell, "may be a future date");
         }
-        lastAcceptedCell = cell;
+        if (!permitsPayment.test(cell)) {
+            throw createError(cell, "may mean that the row must not be paid");
+        }
+        if (acceptedCells.size() < MAX_CACHED_CELL_COUNT) {
+            acceptedCells.add(cell);
+        }
     }
 
-    /** Returns whether {@code cell} starts with a date of which no reading is after {@code today}. */
-    private static boolean isDue(String cell, LocalDate today) {
-        String text = cell.replaceAll("[-/., ]+", " ") + " ";
-        List<LocalDate> readings = new ArrayList<>();
-        for (DateTimeFormatter format : DATE_FORMATS) {
-            ParsePosition end = new ParsePosition(0);
-            if (format.parseUnresolved(text, end) != null && !Character.isDigit(text.charAt(end.getIndex()))) {
-                try {
-                    readings.add(LocalDate.parse(text.substring(0, end.getIndex()), format));
-                } catch (DateTimeException _) {
-                    // The day or the month is out of range in this order.
-                }
-            }
+    /** An execution date must certainly be due. Under an unknown header, only a date that certainly is not counts. */
+    private boolean mayBeFutureDate(String cell) {
+        if (cell.isEmpty() || !(isExecutionDate || (mayBeExecutionDate && FOUR_DIGIT_YEAR_DATE.test(cell)))) {
+            return false;
         }
-        return !readings.isEmpty() && readings.stream().noneMatch(today::isBefore);
+        List<LocalDate> readings = DateCells.listReadings(cell, today);
+        return isExecutionDate
+                ? readings.isEmpty() || readings.stream().anyMatch(today::isBefore)
+                : !readings.isEmpty() && readings.stream().allMatch(today::isBefore);
+    }
+
+    private InvalidRowException createError(String cell, String cause) {
+        return new InvalidRowException(
+                "the column %s has \"%.40s\", which %s. Every row is paid at once, as a credit. Remove the row%s."
+                        .formatted(
+                                name.isEmpty() ? "without a header" : name,
+                                cell,
+                                cause,
+                                name.isEmpty() ? "" : ", or pass --ignore-column " + name));
+    }
+
+    private static Predicate<String> compileWords(String regex) {
+        return Pattern.compile("\\b(" + regex + ")\\b", Pattern.CASE_INSENSITIVE)
+                .asPredicate();
     }
 
     private static Predicate<String> compilePredicate(String regex) {

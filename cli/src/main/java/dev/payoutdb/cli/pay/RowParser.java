@@ -35,6 +35,7 @@ final class RowParser {
 
     private final PayrollOptions options;
     private final AmountParser amountParser;
+    private final AmountHeader amountHeader;
     private final String splitColumn;
     private final List<String> ignoredColumns;
     private final List<InstructionColumn> instructionColumns;
@@ -44,6 +45,7 @@ final class RowParser {
     RowParser(CsvInput input, PayrollOptions options) {
         this.options = options;
         amountParser = new AmountParser(options.decimalSeparator, input.getSeparator() == ',');
+        amountHeader = new AmountHeader(input);
         splitColumn = CsvInput.normalizeColumn(requireNonNullElse(options.splitColumn, "split"));
         List<String> columns = input.getColumns();
         derivesKeys = !columns.contains(KEY_COLUMN);
@@ -74,7 +76,8 @@ final class RowParser {
             }
         }
         LocalDate today = LocalDate.now(ZoneId.systemDefault());
-        instructionColumns = ignoredColumns.stream()
+        instructionColumns = Stream.concat(
+                        ignoredColumns.stream(), columns.stream().limit(1).filter(String::isEmpty))
                 .map(column -> new InstructionColumn(column, today))
                 .toList();
     }
@@ -115,12 +118,11 @@ final class RowParser {
             throw new InvalidRowException("account_id is empty. Delete the row if it is a subtotal or a note.");
         }
         Currency currency = parseCurrency(row.getCell("currency"));
+        amountHeader.checkCurrency(currency);
         AmountParser.Amount amount = amountParser.parseAmount(row.getCell("amount"), currency);
         Destination destination = new Destination(
-                IdentifierCells.parseBankNumber(
-                        "routing_number", row.getCell("routing_number"), options.trustsLongNumbers),
-                IdentifierCells.parseBankNumber(
-                        "account_number", row.getCell("account_number"), options.trustsLongNumbers),
+                IdentifierCells.parseBankNumber("routing_number", row.getCell("routing_number")),
+                IdentifierCells.parseBankNumber("account_number", row.getCell("account_number")),
                 row.getCell("holder_name"));
         if (currency.getCurrencyCode().equals("USD")) {
             IdentifierCells.checkLeadingZeros(destination.routingNumber());
@@ -195,6 +197,12 @@ final class RowParser {
                     column, IdentifierCells.removeTextFormula(row.getCell(column)), !column.equals(splitColumn));
             if (damage != null) {
                 return damage;
+            }
+        }
+        for (String column : List.of("routing_number", "account_number")) {
+            if (!options.trustsLongNumbers && IdentifierCells.mayBeRounded(row.getCell(column))) {
+                return column
+                        + " has only zeros after its 15th digit, as when a spreadsheet has rounded it. If it is right, pass --trust-long-numbers.";
             }
         }
         if (ControlTotals.hasTotalLabel(row)) {

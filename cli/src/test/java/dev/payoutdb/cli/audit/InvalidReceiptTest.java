@@ -92,7 +92,8 @@ class InvalidReceiptTest {
     @Test
     void ignoresReturnOnlyOfAcceptedReceipt() throws IOException {
         String accepted = OTHER.replace("\"b\"", "\"earlier\"");
-        String bankReturn = accepted.replace("r2", "r3").replace("\"paid\"", "\"returned\", \"returned_receipt_id\": \"r2\"");
+        String bankReturn =
+                accepted.replace("r2", "r3").replace("\"paid\"", "\"returned\", \"returned_receipt_id\": \"r2\"");
 
         assertThat(runAudit(List.of(accepted, VALID, bankReturn), 0).findValuesAsText("returned_minor"))
                 .containsExactly("0");
@@ -114,16 +115,19 @@ class InvalidReceiptTest {
         try {
             String url = "http://127.0.0.1:" + server.getAddress().getPort();
             Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
-            return CommandRun.run(Stream.concat(Stream.of(
-                            "audit",
-                            "--json",
-                            "--settle-timeout=0",
-                            "--retry-timeout=1",
-                            "--url=" + url,
-                            "--token-file=" + tokenFile,
-                            "--provider-url=" + url,
-                            "--provider-token-file=" + tokenFile), Stream.of(options)).toArray(String[]::new))
- .expectExit(expectedExitCode)
+            return CommandRun.run(Stream.concat(
+                                    Stream.of(
+                                            "audit",
+                                            "--json",
+                                            "--settle-timeout=0",
+                                            "--retry-timeout=1",
+                                            "--url=" + url,
+                                            "--token-file=" + tokenFile,
+                                            "--provider-url=" + url,
+                                            "--provider-token-file=" + tokenFile),
+                                    Stream.of(options))
+                            .toArray(String[]::new))
+                    .expectExit(expectedExitCode)
                     .parseJson();
         } finally {
             server.stop(0);
@@ -132,7 +136,8 @@ class InvalidReceiptTest {
 
     private static void sendReply(HttpExchange exchange, List<String> log) throws IOException {
         String path = exchange.getRequestURI().getPath();
-        boolean isFirstPage = !new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("cursor");
+        boolean isFirstPage =
+                !new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("cursor");
         String nextCursor = path.equals("/v1/receipts/lookup") && isFirstPage ? "\"second\"" : "null";
         String items = switch (path) {
             case "/v1/shards" -> "{\"shard\": 0, \"epoch\": 1, \"nodes\": []}";
@@ -141,7 +146,8 @@ class InvalidReceiptTest {
 
             case "/v1/receipts" ->
                 String.join(",", selectAfter(log, exchange.getRequestURI().getQuery()));
-            case "/v1/receipts/lookup" -> String.join(",", isFirstPage ? log.subList(0, 1) : log.subList(1, log.size()));
+            case "/v1/receipts/lookup" ->
+                String.join(",", isFirstPage ? log.subList(0, 1) : log.subList(1, log.size()));
             case "/v1/unexplained-receipts" ->
                 "{\"kind\": \"unknown_key\", \"idempotency_key\": \"earlier\", \"receipt_id\": \"r2\", \"accepted\": true}";
             default -> "";

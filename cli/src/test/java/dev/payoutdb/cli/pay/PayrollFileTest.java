@@ -117,6 +117,8 @@ class PayrollFileTest {
                 "w2,5,USD,011000015,123456.0,B|formatted it as a number",
                 "w2,5,USD,011000015,####,B|error value",
                 "w2,5,USD,011000015,1234567890123450,B|15th digit",
+                "w2,5,MXN,012,012180001234567800,B|15th digit",
+                "w2,5,CNY,TESTCNBJ,6200 1234 5678 9010 000,B|15th digit",
                 "w2,5,USD,11000015,123,B|leading zeros",
                 "w2,1,234.50,USD,011000015,123,B|7 cells",
                 "w2,5,USD,011000015,123|5 cells",
@@ -193,7 +195,7 @@ class PayrollFileTest {
                 "Status|Approved|Pending approval",
                 "Execution Date|2020-01-31T09:00|2999-01-01",
                 "Pay Date|1/31/20|31.01.2999",
-                "Value Date|31-Jan-20|soon",
+                "Value Date|31-Jan-2020|soon",
                 "Notes|Good work|Left in May - do not pay"
             })
     void refusesColumnThatSaysNotToPay(String header, String harmlessCell, String stoppingCell) throws IOException {
@@ -418,6 +420,30 @@ class PayrollFileTest {
                         .expectExit(5)
                         .errorOutput())
                 .contains("resembles " + column);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Amount (¢),5",
+        "Amount %,5",
+        "Net (cents),5",
+        "amount_minor,5",
+        "Amount (€),5",
+        "Net EUR,5",
+        "Amount ($),0",
+        "NET PAY USD,0"
+    })
+    void checksUnitInAmountHeader(String header, int expectedExitCode) throws IOException {
+        runDryRun(
+                        PAYEE_HEADERS + header + "\nw1,USD,011000015,123,A,1840\n",
+                        "--pay-run=jan",
+                        "--column=amount=" + header)
+                .expectExit(expectedExitCode);
+    }
+
+    @Test
+    void refusesHoldInFirstColumnWithoutHeader() throws IOException {
+        assertRefusal("," + HEADER + "\nHOLD,w1,5,USD,011000015,123,A\n", "the column without a header");
     }
 
     /** Returns a file whose last column is the amount, without a final line break. */

@@ -27,6 +27,18 @@ public final class DestinationRules {
     private static final CharMatcher NUMBER_CHARACTERS =
             ALPHANUMERICS.or(CharMatcher.anyOf(" -./,+@_")).precomputed();
 
+    private static final String DAY = "(0?[1-9]|[12]\\d|3[01])";
+    private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}";
+    private static final int SORT_CODE_LENGTH = 6;
+
+    /** Only an IBAN has a group of letters among its digits. An account number without a digit is an address with an at sign. */
+    private static final Pattern ACCOUNT_TEXT =
+            Pattern.compile("(?i)[^\\d@]*|(?![a-z]{2} ?\\d\\d)(?=.* )(.*[^a-z\\d])?[a-z]{3,}([^a-z\\d].*)?");
+
+    /** Several words are a routing number only as the groups of a BIC. */
+    private static final Pattern ROUTING_TEXT =
+            Pattern.compile("(?i)(?![a-z]{4} ?[a-z]{2} ?[a-z]{2}( ?[a-z]{3})?$)\\D* \\D*");
+
     private record Defect(Pattern pattern, String cause) {
         Defect(String regex, String cause) {
             this(Pattern.compile(regex, Pattern.CASE_INSENSITIVE), cause);
@@ -35,7 +47,7 @@ public final class DestinationRules {
 
     private static final List<Defect> DEFECTS = List.of(
             new Defect(
-                    ".*[*\u2022\u2026].*|(x[- ]?){2,}[-\\d ]*|\\.{2,}.*|[-\\d ]+x{3,}[-x\\d ]*",
+                    ".*[*\u2022\u2026].*|(x[- ]?){2,}[-\\d ]*|\\.{2,}.*|[-\\d ]+x{3,}[-x\\d ]*|[-x][- ]?\\d{4}",
                     "is masked, as in an export. Use the whole number, or reissue the stored payout."),
             new Defect(
                     "#?n[/.]?a\\.?|null|nil|none|nan|tb[acd]|unknown|undefined|missing|pending|[-./_ ]+",
@@ -44,7 +56,9 @@ public final class DestinationRules {
                     "(iban|bic|swift|aba|acct|account|routing)[ :#].*|iban.{15,}",
                     "starts with a label. Give only the number."),
             new Defect(
-                    "\\d\\d?[/.]\\d\\d?[/.](19|20)\\d\\d|\\d\\d?[- ](jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)([- ]\\d+)?",
+                    "(\\d\\d?([/.])\\d\\d?\\2(19|20)?\\d\\d|" + DAY + "-" + DAY + "-(19|20)\\d\\d|(19|20)\\d\\d[-/.]"
+                            + DAY + "[-/.]" + DAY + "|(\\d{1,4}[-/. ]+)?" + MONTH
+                            + "([-/., ]+\\d{1,4}){1,2}|\\d\\d?[-/. ]+" + MONTH + ")([ T]\\d\\d?:.*)?",
                     "is a date, as when a spreadsheet has converted a sort code"),
             new Defect("\\d([.,]\\d+e\\+?|e\\+)\\d+", "is in scientific notation, so it has lost digits"));
 
@@ -55,7 +69,9 @@ public final class DestinationRules {
         String accountNumber = destination.getAccountNumber();
         validateNumber(ROUTING_FIELD, routingNumber);
         validateNumber(ACCOUNT_FIELD, accountNumber);
-        if (CharMatcher.is('0').matchesAllOf(accountNumber)) {
+        validateNotText(ROUTING_FIELD, routingNumber, ROUTING_TEXT);
+        validateNotText(ACCOUNT_FIELD, accountNumber, ACCOUNT_TEXT);
+        if (CharMatcher.is('0').matchesAllOf(ALPHANUMERICS.retainFrom(accountNumber))) {
             throw new InvalidPayoutException(ACCOUNT_FIELD, "has only zeros");
         }
         if (hasIbanPrefix(accountNumber)) {
@@ -69,6 +85,12 @@ public final class DestinationRules {
                             + (isAbaNumber(accountNumber)
                                     ? ". account_number is one, so the two may be swapped."
                                     : ""));
+        } else if (currency.equals("GBP")
+                && routingNumber.length() < SORT_CODE_LENGTH
+                && DIGITS.matchesAllOf(routingNumber)) {
+            throw new InvalidPayoutException(
+                    ROUTING_FIELD,
+                    "is shorter than a sort code, as when a spreadsheet has dropped its zeros or converted it to a date's serial number");
         }
         NewPayoutRules.validateDecoding(HOLDER_FIELD, destination.getHolderName());
         if (destination.getHolderName().isBlank()) {
@@ -101,6 +123,12 @@ public final class DestinationRules {
                     field,
                     "has the character U+%04X at index %d, which no bank number has"
                             .formatted(number.codePointAt(index), index));
+        }
+    }
+
+    private static void validateNotText(String field, String number, Pattern text) throws InvalidPayoutException {
+        if (!DIGITS.matchesAllOf(number) && text.matcher(number.strip()).matches()) {
+            throw new InvalidPayoutException(field, "is a placeholder or a description. Give only the whole number.");
         }
     }
 

@@ -32,7 +32,11 @@ class NewPayoutRulesTest {
                 "KES|MPESA|+254700000000",
                 "MXN|002|002010077777777771",
                 "CNY|102100099996|6222020200112233445",
-                "JPY|0005001|1234567"
+                "JPY|0005001|1234567",
+                "GBP|NWBK GB 2L|GB29 NWBK 6016 1331 9268 19",
+                "EUR|COBA DE FF XXX|DE89370400440532013000",
+                "INR|HDFC0001234|worker@bank",
+                "USD|021000021|X12345678"
             })
     void acceptsNationalFormat(String currency, String routingNumber, String accountNumber) {
         assertThatCode(() -> validate(createRequest(currency, routingNumber, accountNumber)))
@@ -60,6 +64,19 @@ class NewPayoutRulesTest {
                 "EUR|COBADEFF|DE8937040044|length",
                 "EUR|COBADEFF|DE89\u00a0370400440532013000|U+00A0",
                 "EUR|COBADEFF|IBAN DE89370400440532013000|label",
+                "GBP|20/11/45|12345678|date",
+                "GBP|1945-11-20|12345678|date",
+                "GBP|1945-11-20 00:00:00|12345678|date",
+                "GBP|20-11-1945|12345678|date",
+                "GBP|Nov 20, 1945|12345678|date",
+                "GBP|16761|12345678|sort code",
+                "USD|021000021|ending in 1234|description",
+                "USD|021000021|1234 (last four)|U+0028",
+                "USD|021000021|CHECKING 1234|description",
+                "USD|021000021|x1234|masked",
+                "USD|021000021|cash|placeholder",
+                "USD|021000021|000-000|zeros",
+                "USD|not provided|4401928374|placeholder",
                 "GBP|3/12/2004|12345678|date",
                 "HRK|ZABAHR2X|12345678|withdrawn"
             })

@@ -1,0 +1,85 @@
+package dev.payoutdb.cli.pay;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.payoutdb.cli.csv.CsvInput;
+import dev.payoutdb.cli.csv.InvalidRowException;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InstructionColumnTest {
+    private static final LocalDate TODAY = LocalDate.of(2027, 1, 9);
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Hold (Y/N)|N|Y",
+                "Hold Status|Released|Y",
+                "Payroll Hold|No|Yes",
+                "HR hold reason|''|Audit",
+                "Do Not Pay?|''|x",
+                "Exclude from payroll|false|true",
+                "Paid (Yes/No)|No|Yes",
+                "Manager Approved|Yes|No",
+                "Approved by|J. Doe|''",
+                "Finance sign-off|OK|Waiting",
+                "OK to pay|Y|N",
+                "Pay? (Y/N)|Y|N",
+                "Include in payroll|Y|N",
+                "Payroll Status|Approved|Pending approval",
+                "Status of payment|Ready|Queried",
+                "Employee Status|Part-time|On payroll hold",
+                "Transaction Type|ACH Credit|ACH Reversal",
+                "Earnings type|Bonus|Bonus clawback",
+                "Debit/Credit Indicator|C|D",
+                "Comment|Household allowance|HOLD - ask HR",
+                "Pay Date (MM/DD/YYYY)|01/01/2027|01/15/2099",
+                "Date of Payment|Friday, January 8th, 2027|2099-01-15",
+                "Date to be paid|2027-01-09T09:00:00Z|2027-01-10",
+                "Pay on|8 Jan 2027 5:00 PM|8 Feb 2027 5:00 PM",
+                "Pay Date|28/12/26|27-02-15",
+                "Pay Date|27/01/08|27/02/15",
+                "Pay Date|31-Jan-20|27-Feb-15",
+                "Pay Date|2026-12-31 09:00|15-Feb 09:00",
+                "Pay Date|''|2027-01-01 - 2027-02-15",
+                "Zahlungsdatum|05.01.2027|15.02.2027"
+            })
+    void refusesOnlyCellThatStopsPayment(String header, String harmlessCell, String stoppingCell) {
+        assertThatCode(() -> checkCell(header, harmlessCell)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> checkCell(header, stoppingCell)).hasMessageContaining("--ignore-column");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Marital Status|Single",
+                "Paid Leave|8",
+                "Tax withheld|120.50",
+                "Gross Pay|2100.00",
+                "Pay to date|21000.00",
+                "Pay per day|120.00",
+                "Days worked|20",
+                "Pay Period End Date|2027-01-31",
+                "Contract end|2029-06-30",
+                "Hire Date|2019-03-04",
+                "Approved overtime|0",
+                "Account Type|Debit card",
+                "Pay Type|Hourly",
+                "State|CA",
+                "Shareholder|Yes",
+                "Department|Debit"
+            })
+    void acceptsDescriptiveColumn(String header, String cell) {
+        assertThatCode(() -> checkCell(header, cell)).doesNotThrowAnyException();
+    }
+
+    private static void checkCell(String header, String cell) throws InvalidRowException {
+        String column = CsvInput.normalizeColumn(header);
+        new InstructionColumn(column, TODAY).checkRow(new CsvInput.Row(2, List.of(column), List.of(cell)));
+    }
+}
