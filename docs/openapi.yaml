@@ -432,7 +432,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
       responses:
         '200':
-          description: The pay run afterwards. It was too late for each payout that is not `cancelled`.
+          description: The pay run afterwards. Repeat the request until `undecided_count` is 0. It was then too late for each row that is not in `stopped_count`.
           headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
         default: {$ref: '#/components/responses/Problem'}
@@ -1443,8 +1443,8 @@ components:
     PayRun:
       type: object
       required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
-                 withdrawn_count, conflict_count, missing_count, totals, owed, cancellation, cancelled,
-                 unavailable_shards]
+                 withdrawn_count, stopped_count, undecided_count, conflict_count, missing_count, totals, owed,
+                 cancellation, cancelled, unavailable_shards]
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         settled: {type: boolean, description: No payout is pending or uncertain.}
@@ -1455,6 +1455,12 @@ components:
         replacement_count: {$ref: '#/components/schemas/Count'}
         replaced_elsewhere_count: {$ref: '#/components/schemas/Count', description: Replaced outside this run.}
         withdrawn_count: {$ref: '#/components/schemas/Count', description: Cancelled on request or written off.}
+        stopped_count:
+          $ref: '#/components/schemas/Count'
+          description: The rows that a cancellation has stopped. They are unpaid for good, and not owed.
+        undecided_count:
+          $ref: '#/components/schemas/Count'
+          description: The rows that are pending, uncertain, or cancelled and still owed.
         conflict_count: {$ref: '#/components/schemas/Count'}
         missing_count:
           $ref: '#/components/schemas/OptionalCount'

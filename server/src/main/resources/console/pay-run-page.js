@@ -27,7 +27,9 @@ const selectUnstopped = ({ totals, cancelled }) =>
 const describeUnstopped = (run) =>
   `too late for ${formatTotals(selectUnstopped(run))}, which the bank has paid or may still pay.`;
 
-const CORRECTION_ADVICE = 'A corrected file pays them twice, unless it leaves out each one that is not cancelled.';
+const CORRECTION_ADVICE =
+  'A corrected file pays them twice, unless it leaves out each one that is not cancelled. ' +
+  'A pending or uncertain one may still be stopped, so wait until none is left.';
 
 function openCancellationResult(run) {
   openDialog(

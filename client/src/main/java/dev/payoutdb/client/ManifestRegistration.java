@@ -62,6 +62,9 @@ final class ManifestRegistration {
         BitSet newIndexes = lookup.newIndexes;
         boolean areAllKeysKnown = newIndexes.isEmpty() && lookup.unavailableIndexes.isEmpty();
         if (!areAllKeysKnown && !manifest.keySets().contains(new KeySet(digest))) {
+            if (addKeys && manifest.version() > 0) {
+                return extendManifest(manifest, lookup);
+            }
             Optional<Boolean> isAccepted = addKeys ? Optional.of(true) : isFirstFile(manifest, lookup);
             if (!isAccepted.orElse(false)) {
                 return isAccepted.map(refusal -> new ManifestResult(false, newIndexes));
@@ -73,6 +76,20 @@ final class ManifestRegistration {
         // The digest also covers a key whose shard is unavailable now.
         sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", newIndexes::get);
         return Optional.of(new ManifestResult(true, newIndexes));
+    }
+
+    /**
+     * Records every key of a further file before its digest. Files may overlap, so their sizes cannot tell whether the run has a
+     * payout for each row.
+     */
+    private Optional<ManifestResult> extendManifest(Manifest manifest, ManifestKeySender lookup) {
+        return lookup.unavailableIndexes.isEmpty()
+                        && sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", index -> true)
+                                .unavailableIndexes
+                                .isEmpty()
+                        && addKeySet(manifest.version())
+                ? Optional.of(new ManifestResult(true, lookup.newIndexes))
+                : Optional.empty();
     }
 
     /**

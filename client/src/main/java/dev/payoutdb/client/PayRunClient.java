@@ -46,8 +46,8 @@ public final class PayRunClient {
     }
 
     /**
-     * Permanently stops the run's unsent payouts, and all that are submitted to it later. In the result, a payout that is not
-     * cancelled was too late.
+     * Permanently stops the run's unsent payouts, and all that are submitted to it later. An undecided row of the result may
+     * still be paid or stopped, so repeat the call until {@link PayRun#undecidedCount} is 0 before you pay a corrected run.
      */
     public PayRun cancelPayRun(String reason) {
         return cancelPayRun(reason, false);

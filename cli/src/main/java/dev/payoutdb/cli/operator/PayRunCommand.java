@@ -8,8 +8,10 @@ import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Attribution;
 import dev.payoutdb.client.model.PayRun;
+import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Total;
 import java.io.IOException;
@@ -37,7 +39,14 @@ public final class PayRunCommand {
     /** Fails for an unknown run, whose empty list would look like a run without problems. */
     static PayRunClient openExistingPayRun(PayoutdbClient client, String payRunId) {
         PayRunClient run = client.openSession().openPayRun(payRunId);
-        run.getSummary();
+        try {
+            run.getSummary();
+        } catch (PayoutdbException.UnavailableException error) {
+            // The listing names the unavailable shards.
+            if (error.getProblem().isUnanswered()) {
+                throw error;
+            }
+        }
         return run;
     }
 
@@ -165,7 +174,7 @@ public final class PayRunCommand {
     @Command(
             name = "cancel",
             description =
-                    "Stop the run's unsent payouts, and all that it gets later. Exits with 4 if it was too late for one.")
+                    "Stop the run's unsent payouts, and all that it gets later. Exits with 4 if it was too late for one, or one is undecided.")
     static final class CancelRunCommand extends RunCommand {
         private static final int MAX_SHOWN_COUNT = 20;
 
@@ -197,23 +206,44 @@ public final class PayRunCommand {
                 terminal.printNote(
                         "The run has no payouts here, so check its ID. If it was lost, the bank may have paid some of it.");
             }
-            long cancelledCount = run.countPayouts(PayoutState.CANCELLED);
-            long tooLateCount = run.payoutCount() - cancelledCount;
             if (json) {
                 terminal.printJson(run);
             } else {
-                terminal.printTable(createTotalsTable(run.totals()));
-                terminal.printLine("%s payouts are cancelled. It was too late for %s."
-                        .formatted(Text.formatCount(cancelledCount), Text.formatCount(tooLateCount)));
-                if (tooLateCount > 0) {
-                    terminal.printTable(PayoutCommand.createTable(runClient.listPayouts(null).stream()
-                            .filter(payout -> payout.state() != PayoutState.CANCELLED)
-                            .limit(Math.min(tooLateCount, MAX_SHOWN_COUNT))
-                            .toList()));
-                    terminal.printLine("payoutdb pay-run export writes every payout with its state.");
-                }
+                printResult(run, runClient, terminal);
             }
-            return tooLateCount == 0 ? ExitCodes.OK : ExitCodes.ATTENTION;
+            return run.countTooLate() + run.undecidedCount() == 0 ? ExitCodes.OK : ExitCodes.ATTENTION;
+        }
+
+        private static void printResult(PayRun run, PayRunClient runClient, Terminal terminal) {
+            terminal.printTable(createTotalsTable(run.totals()));
+            terminal.printLine("%s payouts are cancelled. It was too late for %s."
+                    .formatted(Text.formatCount(run.stoppedCount()), Text.formatCount(run.countTooLate())));
+            if (run.countTooLate() > 0) {
+                terminal.printTable(PayoutCommand.createTable(runClient.listPayouts(null).stream()
+                        .filter(payout -> isTooLate(payout, run))
+                        .limit(Math.min(run.countTooLate(), MAX_SHOWN_COUNT))
+                        .toList()));
+                terminal.printLine("payoutdb pay-run export writes every payout with its state.");
+            }
+            if (run.undecidedCount() > 0) {
+                terminal.printLine(
+                        "%s are undecided: each may still be paid, or be stopped. Do not pay a corrected file yet. payoutdb pay-run list --owed shows them. Repeat this command until none is undecided."
+                                .formatted(Text.formatCount(run.undecidedCount())));
+            }
+        }
+
+        /** Returns whether the bank has answered the payout, or its wage is paid in another way. */
+        private static boolean isTooLate(Payout payout, PayRun run) {
+            return switch (payout.state()) {
+                case PENDING, UNCERTAIN -> false;
+                case PAID -> true;
+                case DECLINED, CANCELLED ->
+                    payout.replacedBy() != null
+                            ? run.replacedElsewhereCount() > 0
+                            : payout.state() == PayoutState.DECLINED
+                                    || (payout.writeOff() != null
+                                            && !payout.writeOff().equals(run.cancellation()));
+            };
         }
     }
 }

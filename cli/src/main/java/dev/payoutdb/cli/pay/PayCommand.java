@@ -182,6 +182,7 @@ public final class PayCommand extends ClientCommand {
                             getRetryTimeout(),
                             progress)
                     .sendPayroll(payroll, batchSize, concurrency);
+            results.followReplacements(client.openSession().withMaxStaleness(Duration.ZERO)::lookUpPayouts);
         }
         checkState(
                 results.countRows() == payroll.getRowCount(),

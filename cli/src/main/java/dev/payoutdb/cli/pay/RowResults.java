@@ -1,15 +1,20 @@
 package dev.payoutdb.cli.pay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.Problem;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and sums the final results of a payroll's rows. It is thread-safe. */
@@ -34,6 +39,7 @@ final class RowResults {
     enum Remark {
         RECOVERED(false, "Rows that are in a gap ledger, and that will now be paid"),
         REPLACED(false, "Rows that already have a replacement, and must not be paid under new keys"),
+        UNREAD(true, "Rows whose replacement could not be read, and may have failed"),
         UNCERTAIN(true, "Rows that are uncertain, and wait for a receipt or an operator"),
         WITHDRAWN(true, "Rows that were cancelled on request or written off, and will not be paid"),
         UNPAID(true, "Rows that are declined or cancelled, and are owed (see 'payoutdb reissue')");
@@ -51,6 +57,8 @@ final class RowResults {
     private final Map<RowResult, Map<String, Sum>> totals = new EnumMap<>(RowResult.class);
     private final Map<Remark, Long> remarkCounts = new EnumMap<>(Remark.class);
 
+    private final List<String> replacementKeys = new ArrayList<>();
+
     RowResults(RowProblems problems) {
         this.problems = problems;
     }
@@ -62,7 +70,9 @@ final class RowResults {
             Payout payout = result.getOrThrow();
             rowResult = payout.replayed() ? RowResult.REPLAYED : RowResult.NEW;
             Remark remark = findRemark(payout);
-            if (remark != null) {
+            if (remark == Remark.REPLACED) {
+                replacementKeys.add(requireNonNull(payout.replacedBy()));
+            } else if (remark != null) {
                 remarkCounts.merge(remark, 1L, Long::sum);
             }
         } else {
@@ -73,6 +83,23 @@ final class RowResults {
         totals.computeIfAbsent(rowResult, _ -> new TreeMap<>())
                 .computeIfAbsent(row.request().currency(), _ -> new Sum())
                 .add(row.request().amountMinor());
+    }
+
+    /** Gives each replaced row the remark of the payout that ends its chain. {@code lookup} reads payouts by key. */
+    synchronized void followReplacements(Function<List<String>, List<Result>> lookup) {
+        while (!replacementKeys.isEmpty()) {
+            List<Result> replacements = lookup.apply(List.copyOf(replacementKeys));
+            replacementKeys.clear();
+            for (Result result : replacements) {
+                Remark remark = result.error() == null ? findRemark(result.getOrThrow()) : Remark.UNREAD;
+                if (remark == Remark.REPLACED) {
+                    replacementKeys.add(requireNonNull(result.getOrThrow().replacedBy()));
+                } else {
+                    remarkCounts.merge(
+                            remark != null && remark.needsAttention ? remark : Remark.REPLACED, 1L, Long::sum);
+                }
+            }
+        }
     }
 
     private static @Nullable Remark findRemark(Payout payout) {

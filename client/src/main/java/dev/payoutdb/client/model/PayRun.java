@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingCount at least this many keys of the manifest have no payout in this run
  * @param owed the payouts that are pending or uncertain, or have failed and need a replacement
  * @param cancelled whether every shard has the {@code cancellation}
+ * @param stoppedCount the rows that a cancellation has stopped, which are unpaid for good and not owed
+ * @param undecidedCount the rows that are pending, uncertain, or cancelled and still owed
  */
 public record PayRun(
         String payRunId,
@@ -28,7 +30,14 @@ public record PayRun(
         List<Total> totals,
         List<Total> owed,
         @Nullable Attribution cancellation,
-        boolean cancelled) {
+        boolean cancelled,
+        long stoppedCount,
+        long undecidedCount) {
+    /** Returns the number of rows that are neither stopped nor undecided. A corrected run must leave them out. */
+    public long countTooLate() {
+        return Math.max(0, payoutCount - replacementCount - stoppedCount - undecidedCount);
+    }
+
     public long countPayouts(PayoutState state) {
         return totals.stream()
                 .filter(total -> total.state() == state)

@@ -58,6 +58,13 @@ public final class PayRunHandler {
             case LOOK_UP_KEYS ->
                 sendReply.accept(
                         () -> findNewKeys(payRunId, request.getLookUpKeys().getIdempotencyKeysList()));
+            case LIST_KEYS_AFTER_POSITION ->
+                sendReply.accept(() -> listKeys(payRunId, request.getListKeysAfterPosition()));
+            case COUNT_MANIFEST_KEYS ->
+                sendReply.accept(() -> PayRunReply.newBuilder()
+                        .setKeyCount(request.getCountManifestKeys().getIdempotencyKeysList().stream()
+                                .filter(key -> state.getManifests().containsKey(payRunId, key))
+                                .count()));
             case COUNT_KEYS -> sendReply.accept(() -> countKeys(request.getCountKeys()));
         }
     }
@@ -66,7 +73,8 @@ public final class PayRunHandler {
         if (!state.isReadable() || (request.hasUpdateManifest() && !commitLog.acceptsWrites())) {
             return Optional.of(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling or overloaded."));
         }
-        if (request.hasUpdateManifest() || (request.hasReadTotals() && state.areClaimsComplete())) {
+        boolean isSum = request.hasReadTotals() || request.hasListKeysAfterPosition() || request.hasCountManifestKeys();
+        if (request.hasUpdateManifest() || (isSum && state.areClaimsComplete())) {
             return Optional.empty();
         }
         // Each remaining answer relies on the absence of a batch, a payout or a key.
@@ -106,5 +114,14 @@ public final class PayRunHandler {
         return PayRunReply.newBuilder()
                 .setKeyCount(keys.size())
                 .setNextKey(keys.size() < KEYS_PER_COUNT ? "" : keys.getLast());
+    }
+
+    private PayRunReply.Builder listKeys(String payRunId, long afterPosition) {
+        PayRunReply.Builder reply = PayRunReply.newBuilder();
+        state.getPayRuns()
+                .scanPayouts(payRunId, afterPosition, KEYS_PER_COUNT)
+                .forEach(entry ->
+                        reply.addIdempotencyKeys(entry.idempotencyKey()).setLastPosition(entry.position()));
+        return reply;
     }
 }

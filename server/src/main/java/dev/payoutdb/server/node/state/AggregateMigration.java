@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Derives the totals, counts and indexes of the payouts that are owed, withdrawn or in conflict from the payouts' rows. It
+ * Derives the totals, counts and indexes of the payouts that are owed, withdrawn or in conflict from the payouts' rows, and the
+ * sums of keys that show whether a run covers its manifest. It
  * follows the steps that convert those rows.
  */
 final class AggregateMigration {
@@ -22,11 +23,15 @@ final class AggregateMigration {
         final TotalSet owedTotals = new TotalSet(List.of());
         long conflictCount;
         long withdrawnCount;
+        long stoppedCount;
+        final StoredPayRun.Builder hashSums = StoredPayRun.newBuilder();
 
         void addPayout(StoredPayout payout, PayoutSummary summary) {
             summary.addIfOwed(owedTotals, payout.getEvidence(), 1);
             conflictCount += summary.hasOpenConflict() ? 1 : 0;
             withdrawnCount += summary.isWithdrawn() ? 1 : 0;
+            stoppedCount += summary.isStopped() ? 1 : 0;
+            PayRunTable.addKeyHash(hashSums, payout.getEvidence());
         }
     }
 
@@ -45,6 +50,7 @@ final class AggregateMigration {
                 StateTables.PAYOUT_PREFIX,
                 row -> migration.indexPayout(Protos.parse(StoredPayout.parser(), row.value())));
         StateMigration.convertRows(store, StateTables.PAY_RUN_PREFIX, migration::convertPayRun);
+        ManifestTable.countStoredKeys(store);
         header.clearOwedTotals()
                 .addAllOwedTotals(migration.shardAggregates.owedTotals.toTotals())
                 .setConflictCount(migration.shardAggregates.conflictCount);
@@ -74,6 +80,9 @@ final class AggregateMigration {
                 .addAllOwedTotals(aggregates.owedTotals.toTotals())
                 .setConflictCount(aggregates.conflictCount)
                 .setWithdrawnCount(aggregates.withdrawnCount)
+                .setStoppedCount(aggregates.stoppedCount)
+                .setOriginalKeyHashSum(aggregates.hashSums.getOriginalKeyHashSum())
+                .setReplacementKeyHashSum(aggregates.hashSums.getReplacementKeyHashSum())
                 .build();
         return List.of(new Mutation(row.key(), converted.toByteArray()));
     }

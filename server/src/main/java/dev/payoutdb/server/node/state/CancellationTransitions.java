@@ -37,7 +37,10 @@ final class CancellationTransitions {
             if (requester != null) {
                 cancelPayout(key, requester, stamp);
                 if (state.usesRulesOfVersion4() && PayoutRules.isCancelledAndOwed(state.getPayoutView(key))) {
-                    writeOffPayout(key, requester, stamp);
+                    updater.update(
+                            state.getPayoutView(key),
+                            stamp,
+                            row -> row.setWrittenOffBy(requester).setWrittenOffWithPayRun(true));
                 }
             }
         }

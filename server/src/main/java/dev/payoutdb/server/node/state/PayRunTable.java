@@ -90,11 +90,13 @@ public final class PayRunTable {
         row.setConflictCount(row.getConflictCount() + after.computeChange(before, PayoutSummary::hasOpenConflict));
         row.setReplacedCount(row.getReplacedCount() + after.computeChange(before, PayoutSummary::isReplaced));
         row.setWithdrawnCount(row.getWithdrawnCount() + after.computeChange(before, PayoutSummary::isWithdrawn));
+        row.setStoppedCount(row.getStoppedCount() + after.computeChange(before, PayoutSummary::isStopped));
     }
 
     private void appendEntry(PayRun run, PayoutEvidence payout, long position) {
         long entryIndex = run.row.getPayoutCount();
         run.row.setPayoutCount(entryIndex + 1);
+        addKeyHash(run.row, payout);
         run.openPage.addPositions(position).addIdempotencyKeys(payout.getIdempotencyKey());
         runs.addDirtyBytes(ENTRY_BYTES);
         if (run.openPage.getPositionsCount() == PAGE_ENTRY_COUNT) {
@@ -102,6 +104,15 @@ public final class PayRunTable {
             pages.add(pageKey, run.openPage.build());
             pages.pack(pageKey);
             run.openPage.clear();
+        }
+    }
+
+    static void addKeyHash(StoredPayRun.Builder run, PayoutEvidence payout) {
+        long hash = ManifestTable.hashKey(payout.getIdempotencyKey());
+        if (payout.getReplaces().isEmpty()) {
+            run.setOriginalKeyHashSum(run.getOriginalKeyHashSum() + hash);
+        } else {
+            run.setReplacementKeyHashSum(run.getReplacementKeyHashSum() + hash);
         }
     }
 

@@ -21,7 +21,8 @@ record PayoutSummary(
         boolean isOwed,
         boolean needsReplacement,
         boolean isReplaced,
-        boolean isWithdrawn) {
+        boolean isWithdrawn,
+        boolean isStopped) {
     static final PayoutSummary ABSENT = create(StoredPayout.getDefaultInstance());
 
     static PayoutSummary create(StoredPayoutOrBuilder payout) {
@@ -37,7 +38,10 @@ record PayoutSummary(
                 PayoutOutcomes.isOwed(payout),
                 PayoutOutcomes.needsReplacement(payout),
                 !payout.getReplacedBy().isEmpty(),
-                PayoutOutcomes.isWithdrawn(payout));
+                PayoutOutcomes.isWithdrawn(payout),
+                PayoutOutcomes.isWithdrawn(payout)
+                        && !PayoutOutcomes.isDisputed(payout)
+                        && (payout.hasWrittenOffBy() ? payout.getWrittenOffWithPayRun() : payout.hasCancelledBy()));
     }
 
     /** Returns 1 if {@code condition} became true since {@code before}, -1 if it became false, and otherwise 0. */

@@ -33,7 +33,8 @@ final class ReplacementTransitions {
                     .setReplacesDisputedPayout(PayoutRules.replacesDisputedPayout(evidence, state::findPayoutView));
         }
         if (state.usesRulesOfVersion4() && original.hasWrittenOffBy()) {
-            payout.setWrittenOffBy(original.getWrittenOffBy());
+            payout.setWrittenOffBy(original.getWrittenOffBy())
+                    .setWrittenOffWithPayRun(original.getWrittenOffWithPayRun());
             if (payout.getState() == PayoutState.PENDING) {
                 payout.setState(PayoutState.CANCELLED);
             }

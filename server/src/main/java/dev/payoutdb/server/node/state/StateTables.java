@@ -29,6 +29,8 @@ final class StateTables {
     static final char FAILED_PREFIX = 'f';
     static final char LEDGER_PREFIX = 'l';
     static final char PAYOUT_PREFIX = 'p';
+    static final char MANIFEST_KEY_PREFIX = 'k';
+    static final char MANIFEST_PREFIX = 'm';
     static final char PAY_RUN_PREFIX = 'r';
     static final char ACTION_PREFIX = 'x';
     static final char POSITION_INDEX_PREFIX = 'i';
@@ -123,7 +125,7 @@ final class StateTables {
         conflicts = new KeyIndex(createKeyTable(store, CONFLICT_PREFIX));
         changes = new ChangeIndex(positions, new PositionIndex(store, CHANGE_INDEX_PREFIX));
         historyIndexes = new HistoryIndexes(store);
-        manifests = new ManifestTable(store, 'k', 'm');
+        manifests = new ManifestTable(store, MANIFEST_KEY_PREFIX, MANIFEST_PREFIX);
         payRuns = new PayRunTable(store, PAY_RUN_PREFIX, 's');
         tables = Lists.newArrayList(
                 failed.getTable(),

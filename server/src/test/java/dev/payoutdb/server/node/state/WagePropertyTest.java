@@ -5,6 +5,7 @@ import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
@@ -13,6 +14,7 @@ import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.ManifestUpdate;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -35,6 +37,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,9 +90,12 @@ class WagePropertyTest {
                 assertThat(wage.countPayments()).as("seed=%d", seed).isLessThanOrEqualTo(1);
             }
             wage.verifyFinalState();
+            assertThat(wage.countPayments()).as("seed=%d", seed).isLessThanOrEqualTo(1);
             owedCount += wage.countOwed();
             if (seed % SEEDS_PER_CONVERSION == 0) {
+                List<Object> expected = describePayRuns(seed);
                 restoreFromVersion3();
+                assertThat(describePayRuns(seed)).isEqualTo(expected);
             }
             assertThat(sumCounts(state.getOwedTotals())).as("seed=%d", seed).isEqualTo(owedCount);
         }
@@ -97,9 +103,30 @@ class WagePropertyTest {
                 .containsExactly("corrected run", "owed", "owed with conflict", "paid", "paid by reissue", "write-off");
     }
 
+    private List<Object> describePayRuns(int lastSeed) {
+        return IntStream.rangeClosed(0, lastSeed)
+                .mapToObj(seed -> "run" + seed)
+                .<Object>map(payRunId -> List.of(
+                        Objects.requireNonNull(state.getPayRuns().findPayRun(payRunId)),
+                        state.getManifests().getManifest(payRunId)))
+                .toList();
+    }
+
     /** Reopens the state as that of an earlier release's backup, which lacks the derived values. */
     private void restoreFromVersion3() {
         store.write(state.freezeGeneration());
+        StateMigration.convertRows(
+                store,
+                StateTables.PAY_RUN_PREFIX,
+                row -> List.of(new Mutation(
+                        row.key(),
+                        Protos.parse(StoredPayRun.parser(), row.value()).toBuilder()
+                                .clearStoppedCount()
+                                .clearOriginalKeyHashSum()
+                                .clearReplacementKeyHashSum()
+                                .build()
+                                .toByteArray())));
+        StateMigration.convertRows(store, StateTables.MANIFEST_PREFIX, row -> List.of(new Mutation(row.key(), null)));
         StateMigration.convertRows(store, StateTables.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
         byte[] header = state.tables.header.clone().setFormatVersion(3).build().toByteArray();
         store.write(List.of(new Mutation(StateTables.HEADER_KEY, header)));
@@ -118,13 +145,20 @@ class WagePropertyTest {
         private final Map<String, BankResult> bankResults = new HashMap<>();
         private final List<Runnable> delayedSteps = new ArrayList<>();
         private boolean isReissueInFlight;
-        private boolean isPaidOtherwise;
+        private boolean isPaidByCheque;
+        private boolean isPaidByCorrectedRun;
         private boolean isCancelledOnRequest;
 
         Wage(int seed) {
             this.seed = seed;
             random = new Random(seed);
             payRunId = "run" + seed;
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setManifestUpdate(ManifestUpdate.newBuilder()
+                                    .setPayRunId(payRunId)
+                                    .addAllIdempotencyKeys(List.of("wage" + seed, "wage" + seed))));
             submitPayout("wage" + seed, "", payRunId);
         }
 
@@ -249,15 +283,15 @@ class WagePropertyTest {
 
         /** The worker gets a cheque if the write-off succeeds. */
         private void writeOffPayout(String key) {
-            if (!isPaidOtherwise && PayoutOutcomes.needsReplacement(state.getPayout(key))) {
+            if (PayoutOutcomes.needsReplacement(state.getPayout(key))) {
                 applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(key));
                 assertThat(state.getPayout(key).hasWrittenOffBy()).isTrue();
-                isPaidOtherwise = true;
+                isPaidByCheque = true;
                 coveredCases.add("write-off");
             }
         }
 
-        /** A corrected run pays the worker if the reply counts the wage's last payout as cancelled. */
+        /** A corrected run pays the worker if the reply counts the wage as stopped. */
         private void cancelPayRun() {
             applyAction(OperatorAction.newBuilder().setCancelPayRunId(payRunId));
             applyRecord(
@@ -265,9 +299,9 @@ class WagePropertyTest {
                     LogRecord.newBuilder()
                             .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(keys)));
             StoredPayout last = state.getPayout(keys.getLast());
-            if (last.getState() == PayoutState.CANCELLED && !PayoutOutcomes.isDisputed(last)) {
+            if (getPayRun().getStoppedCount() > 0 && !isPaidByCorrectedRun) {
                 assertThat(PayoutOutcomes.isOwed(last)).as("seed=%d", seed).isFalse();
-                isPaidOtherwise = true;
+                isPaidByCorrectedRun = true;
                 coveredCases.add("corrected run");
             }
         }
@@ -281,7 +315,9 @@ class WagePropertyTest {
         }
 
         long countPayments() {
-            return bankResults.values().stream().filter(BankResult.PAID::equals).count() + (isPaidOtherwise ? 1 : 0);
+            return bankResults.values().stream().filter(BankResult.PAID::equals).count()
+                    + (isPaidByCheque ? 1 : 0)
+                    + (isPaidByCorrectedRun ? 1 : 0);
         }
 
         long countOwed() {

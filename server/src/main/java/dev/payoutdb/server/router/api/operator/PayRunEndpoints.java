@@ -16,6 +16,7 @@ public final class PayRunEndpoints {
     private static final long CANCELLATION_TIMEOUT_MS = 7_000;
 
     private final AdminClient client;
+    private final ManifestCoverage coverage = new ManifestCoverage();
 
     public PayRunEndpoints(AdminClient client) {
         this.client = client;
@@ -33,7 +34,17 @@ public final class PayRunEndpoints {
             if (view.isProvenAbsent()) {
                 throw PayRunView.createNotFound();
             }
-            exchange.replyObject(view::writeFields);
+            if (!view.isSettled()) {
+                exchange.replyObject(view::writeFields);
+                return;
+            }
+            exchange.continueAfter(
+                    coverage.countMissingKeys(
+                                    shards.replies(), client.getTopology().getShardMap(), calls::sendRequest)
+                            .recover(error -> allowsPartial
+                                    ? Future.succeededFuture(view.coverage())
+                                    : Future.failedFuture(error)),
+                    count -> exchange.replyObject(new PayRunView(calls.getPayRunId(), shards, count)::writeFields));
         });
     }
 

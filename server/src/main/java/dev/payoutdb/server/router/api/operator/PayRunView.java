@@ -2,7 +2,6 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.payout.Totals;
-import dev.payoutdb.core.proto.ManifestKeySet;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
@@ -17,7 +16,14 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A pay run, summed over the shards that answered. */
-record PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
+record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCoverage.Count coverage) {
+    PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
+        this(
+                payRunId,
+                shards,
+                ManifestCoverage.Sums.create(shards.replies().values()).estimateCount());
+    }
+
     static boolean isKnown(PayRunReply reply) {
         return reply.hasPayRun() || reply.getManifest().getVersion() > 0;
     }
@@ -30,6 +36,15 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
         return shards.refusals().isEmpty() && shards.replies().values().stream().noneMatch(PayRunView::isKnown);
     }
 
+    boolean isSettled() {
+        return shards.refusals().isEmpty()
+                && streamParts().flatMap(part -> part.getTotalsList().stream()).noneMatch(PayRunView::isOpen);
+    }
+
+    private static boolean isOpen(Total total) {
+        return total.getState() == PayoutState.PENDING || total.getState() == PayoutState.UNCERTAIN;
+    }
+
     void writeFields(JsonGenerator json) throws IOException {
         List<Total> totals = sumTotals(StoredPayRun::getTotalsList);
         List<Total> owedTotals = sumTotals(StoredPayRun::getOwedTotalsList);
@@ -38,18 +53,19 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
         long withdrawnCount = sumCounts(StoredPayRun::getWithdrawnCount);
         long conflictCount = sumCounts(StoredPayRun::getConflictCount);
         long movedCount = sumCounts(StoredPayRun::getReplacedCount) - replacementCount;
-        long missingCount = Math.max(0, findLargestKeyCount() - (payoutCount - replacementCount));
+        long missingCount = coverage.missingCount();
+        long stoppedCount = sumCounts(StoredPayRun::getStoppedCount);
+        long undecidedCount = owedTotals.stream()
+                .filter(total -> total.getState() != PayoutState.DECLINED)
+                .mapToLong(Total::getCount)
+                .sum();
         boolean isComplete = shards.refusals().isEmpty();
         json.writeStringField("pay_run_id", payRunId);
-        json.writeBooleanField(
-                "settled",
-                isComplete
-                        && totals.stream()
-                                .noneMatch(total -> total.getState() == PayoutState.PENDING
-                                        || total.getState() == PayoutState.UNCERTAIN));
+        json.writeBooleanField("settled", isSettled());
         json.writeBooleanField(
                 "fully_paid",
                 isComplete
+                        && coverage.isExact()
                         && payoutCount > 0
                         && owedTotals.isEmpty()
                         && withdrawnCount + conflictCount + movedCount + missingCount == 0);
@@ -57,6 +73,8 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
         json.writeNumberField("replacement_count", replacementCount);
         json.writeNumberField("replaced_elsewhere_count", movedCount);
         json.writeNumberField("withdrawn_count", withdrawnCount);
+        json.writeNumberField("stopped_count", stoppedCount);
+        json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
@@ -84,14 +102,5 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
     private List<Total> sumTotals(Function<StoredPayRun, List<Total>> selector) {
         return Totals.mergeGroups(
                 streamParts().map(selector).flatMap(List::stream).toList());
-    }
-
-    /** Files may overlap, so the run has at least as many keys as its largest. */
-    private long findLargestKeyCount() {
-        return shards.replies().values().stream()
-                .flatMap(reply -> reply.getManifest().getKeySetsList().stream())
-                .mapToLong(ManifestKeySet::getKeyCount)
-                .max()
-                .orElse(0);
     }
 }

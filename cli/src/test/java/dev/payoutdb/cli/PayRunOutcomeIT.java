@@ -1,0 +1,126 @@
+package dev.payoutdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.payoutdb.client.PayRunClient;
+import dev.payoutdb.client.model.PayRun;
+import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.testbed.cluster.ClusterFile;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a run's sums and its cancellation say about its rows, on two shards of real processes. */
+class PayRunOutcomeIT extends AbstractCommandTest {
+    @Test
+    void reportsEveryRowThatIsNotPaid() throws Exception {
+        startCluster(createOptions().setShardCount(2), "east", "west");
+        countRowsOfSeveralFiles();
+        countReplacementRowsOfAFile();
+        followReplacementsOfARepeatedFile();
+        reportUndecidedRowsOfACancelledRun();
+    }
+
+    private void countRowsOfSeveralFiles() {
+        PayRunClient run = client.openSession().openPayRun("files");
+        run.registerKeys(List.of("files-1", "files-2", "files-3"), false);
+        run.registerKeys(List.of("files-4"), true);
+        List.of("files-1", "files-2", "files-4").forEach(key -> submitPayout("files", key, null));
+        assertMissingCount(run, 1);
+        submitPayout("files", "files-unlisted", null);
+        assertMissingCount(run, 1);
+        submitPayout("files", "files-3", null);
+        assertMissingCount(run, 0);
+    }
+
+    private void countReplacementRowsOfAFile() {
+        PayRunClient run = client.openSession().openPayRun("replaced");
+        run.registerKeys(List.of("replaced-1", "replaced-2"), false);
+        runWhilePaused(() -> List.of("replaced-1", "replaced-2").forEach(key -> {
+            submitPayout("replaced", key, null);
+            client.openSession().cancelPayout(key, "test");
+        }));
+        run.registerKeys(List.of("replaced-1", "replaced-2", "corrected-1"), true);
+        submitPayout("replaced", "corrected-1", "replaced-1");
+        submitPayout("replaced", "corrected-2", "replaced-2");
+        assertMissingCount(run, 0);
+    }
+
+    private void followReplacementsOfARepeatedFile() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("wages.csv"),
+                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
+                        + "chain-1,worker,7.00,USD,011000015,5550199876,Zoe Example\n");
+        runWhilePaused(() -> {
+            runCommand(0, "pay", file.toString());
+            client.openSession().cancelPayout("chain-1", "test");
+            submitPayout("chain", "chain-2", "chain-1");
+            runCommand(0, "pay", file.toString());
+            client.openSession().cancelPayout("chain-2", "test");
+            assertThat(runCommand(4, "pay", file.toString()).errorOutput()).contains("will not be paid: 1");
+        });
+    }
+
+    private void reportUndecidedRowsOfACancelledRun() throws Exception {
+        PayRunClient run = client.openSession().openPayRun("wrong");
+        submitPayout("wrong", "wrong-paid", null);
+        await().atMost(TIMEOUT).until(run::getSummary, PayRun::settled);
+        loseAllRequests();
+        List.of("wrong-lost", "wrong-cheque").forEach(key -> submitPayout("wrong", key, null));
+        await().atMost(TIMEOUT).until(run::getSummary, summary -> summary.countPayouts(PayoutState.UNCERTAIN) == 2);
+        String[] cancellation = {"pay-run", "cancel", "wrong", "--reason=Wrong file", "--yes"};
+        assertThat(runCommand(4, cancellation).output())
+                .contains("0 payouts are cancelled. It was too late for 1.", "wrong-paid", "2 are undecided")
+                .doesNotContain("wrong-lost");
+
+        String export = directory.resolve("uncertain.csv").toString();
+        runCommand(0, "uncertain", "export", "--output", export);
+        runCommand(0, "uncertain", "resolve", export, "--as=cancelled", "--bank-confirmation=c", "--reason=r", "--yes");
+        assertThat(runCommand(4, "reissue", "--all", "--yes").output()).contains("2 precondition_failed");
+        runCommand(0, "write-off", "wrong-cheque", "--reason=Cheque", "--yes");
+        assertThat(runCommand(4, cancellation).output())
+                .contains("1 payouts are cancelled. It was too late for 2.", "wrong-paid", "wrong-cheque")
+                .doesNotContain("wrong-lost", "undecided");
+        assertThat(run.getSummary().owed()).isEmpty();
+    }
+
+    private void assertMissingCount(PayRunClient run, long expectedCount) {
+        PayRun summary = await().atMost(TIMEOUT).until(run::getSummary, PayRun::settled);
+        assertThat(summary.missingCount()).isEqualTo(expectedCount);
+        assertThat(summary.fullyPaid()).isEqualTo(expectedCount == 0);
+    }
+
+    private void runWhilePaused(Runnable action) {
+        runCommand(0, "outbox", "pause", "--all", "--reason=test");
+        action.run();
+        runCommand(0, "outbox", "resume", "--all", "--reason=test");
+    }
+
+    private void submitPayout(String payRunId, String key, @Nullable String replaces) {
+        client.openSession()
+                .submitPayout(
+                        new PayoutRequest(key, "worker", 100, "USD", DESTINATION, null, null, replaces, payRunId));
+    }
+
+    private void loseAllRequests() throws Exception {
+        ClusterFile file = cluster.getClusterFile();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(file.providerUrl() + "/v1/settings"))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .header("Authorization", "Bearer " + file.providerToken())
+                    .PUT(HttpRequest.BodyPublishers.ofString("{\"lost_request_probability\": 1.0}"))
+                    .build();
+            assertThat(http.send(request, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+    }
+}
