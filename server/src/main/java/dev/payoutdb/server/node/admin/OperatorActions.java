@@ -28,9 +28,6 @@ public final class OperatorActions {
     private static final String LOST_ORDERS_REASON =
             "Paused by the sign-off of a restore or forced failover, until the lost orders are repeated";
 
-    private static final Supplier<AdminResult.Builder> OTHER_ACCOUNT =
-            () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key and account_id.");
-
     private final ShardState state;
     private final CommitLog commitLog;
     private final PayoutActions payoutActions;
@@ -47,8 +44,7 @@ public final class OperatorActions {
 
     public void perform(OperatorActionList list, Consumer<AdminReply.Builder> onComplete) {
         List<Supplier<AdminResult.Builder>> results = IntStream.range(0, list.getActionsCount())
-                .mapToObj(index ->
-                        hasOtherAccount(list, index) ? OTHER_ACCOUNT : beginAction(list.getActions(index), list))
+                .mapToObj(index -> beginAction(list, index))
                 .toList();
         commitLog.awaitAllApplied(() -> {
             AdminReply.Builder reply = AdminReply.newBuilder()
@@ -74,7 +70,11 @@ public final class OperatorActions {
         return payout != null && !payout.getEvidence().getAccountId().equals(list.getAccountIds(index));
     }
 
-    private Supplier<AdminResult.Builder> beginAction(OperatorAction action, OperatorActionList list) {
+    private Supplier<AdminResult.Builder> beginAction(OperatorActionList list, int index) {
+        if (hasOtherAccount(list, index)) {
+            return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key and account_id.");
+        }
+        OperatorAction action = list.getActions(index);
         return switch (action.getActionCase()) {
             case RESOLVE -> payoutActions.beginResolution(action);
             case SETTLE_CONFLICT -> payoutActions.beginSettlement(action);
