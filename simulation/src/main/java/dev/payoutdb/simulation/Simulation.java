@@ -111,6 +111,7 @@ public final class Simulation {
         faults = new RandomFaults(cluster, operator);
         audit = new FinalAudit(cluster, clients, operator);
         payRuns = new PayRunWorkload(clients, operator);
+        routine.setCancellations(payRuns.getCancellations());
     }
 
     public static Outcome runSeed(long seed) {

@@ -189,9 +189,11 @@ public final class ShardHistory {
 
     /** Returns whether an undeclared restore lost {@code point}, or may have used its epoch twice. */
     public boolean isRolledBack(LogPoint point) {
-        LedgerModel ledger = model.getLedgers().get(point.getEpoch());
         return rolledBackPoints.contains(point)
-                || (!rolledBackPoints.isEmpty() && ledger != null && ledger.isAssumptionSuperseded());
+                || (!rolledBackPoints.isEmpty()
+                        && model.getLedgers().headMap(point.getEpoch(), true).reversed().values().stream()
+                                .takeWhile(ledger -> !ledger.isForced())
+                                .anyMatch(LedgerModel::isAssumptionSuperseded));
     }
 
     private void discardAfter(long position, Set<LogPoint> removedPoints) {

@@ -1,6 +1,7 @@
 package dev.payoutdb.simulation.workload;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -15,12 +16,16 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.CommittedRecord;
 import dev.payoutdb.simulation.history.PayoutModel;
 import dev.payoutdb.simulation.history.ShardHistory;
+import dev.payoutdb.simulation.runtime.Site;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -40,8 +45,13 @@ public final class Cancellations {
     private final SimulatedCluster cluster;
     private final Operator operator;
     private final Set<String> requestedNames = new HashSet<>();
-    private final Map<Subject, Acknowledgement> cancelledPayouts = new HashMap<>();
-    private final Map<Subject, Acknowledgement> cancelledRuns = new HashMap<>();
+    private final Map<Subject, Acknowledgement> cancelledPayouts = new LinkedHashMap<>();
+    private final Map<Subject, Acknowledgement> cancelledRuns = new LinkedHashMap<>();
+
+    private final Map<Subject, PayoutRequest> requestsBySubject = new HashMap<>();
+
+    /** Whether an operator repeats the cancellations that a forced failover or a restore loses, so that those hold too. */
+    private boolean repeatsLostOrders;
 
     public Cancellations(SimulatedCluster cluster, Operator operator) {
         this.cluster = cluster;
@@ -54,6 +64,7 @@ public final class Cancellations {
         String key = request.getIdempotencyKey();
         int shard = getShard(request.getAccountId());
         requestedNames.add(key);
+        requestsBySubject.put(new Subject(shard, key), request);
         OperatorActionList.Builder actions = OperatorActionList.newBuilder()
                 .addActions(
                         OperatorAction.newBuilder().setAttribution(REQUESTER).setCancelIdempotencyKey(key));
@@ -79,20 +90,75 @@ public final class Cancellations {
         operator.sendToPrimary(shard, AdminRequest.newBuilder().setPayRun(request), result -> {
             Optional<AdminReply> reply = Results.findValue(result).filter(AdminReply::hasPayRun);
             reply.ifPresent(acknowledged -> {
-                cancelledRuns.putIfAbsent(new Subject(shard, payRunId), createAcknowledgement(acknowledged));
+                if (findSurvivingPoint(cancelledRuns, shard, payRunId).isEmpty()) {
+                    cancelledRuns.put(new Subject(shard, payRunId), createAcknowledgement(acknowledged));
+                }
                 cluster.getWorld().trace().countPath("client.cancel-pay-run.ok");
             });
             onResult.accept(reply.map(acknowledged -> acknowledged.getPayRun().getPayRun()));
         });
     }
 
+    /** From now on, a lost cancellation must hold too. The outbox may be resumed only after {@link #repeatLostOrders}. */
+    public void includeLostOrders() {
+        repeatsLostOrders = true;
+    }
+
+    /** Sends every lost cancellation of {@code shard} again, and returns whether there was none. */
+    public boolean repeatLostOrders(int shard, Clients clients) {
+        List<Subject> runs = listLost(cancelledRuns, shard);
+        List<Subject> payouts = listLost(cancelledPayouts, shard);
+        runs.forEach(run -> cancelPayRun(shard, run.name(), _ -> {}));
+        payouts.forEach(payout -> repeatCancellation(payout, clients));
+        return runs.isEmpty() && payouts.isEmpty();
+    }
+
+    private List<Subject> listLost(Map<Subject, Acknowledgement> acknowledgements, int shard) {
+        return acknowledgements.keySet().stream()
+                .filter(subject -> subject.shard() == shard
+                        && findSurvivingPoint(acknowledgements, shard, subject.name())
+                                .isEmpty())
+                .toList();
+    }
+
+    /** Submits the payout first if that was lost too. Only a refusal, which the operator sees, ends the order. */
+    private void repeatCancellation(Subject subject, Clients clients) {
+        PayoutRequest request = requireNonNull(requestsBySubject.get(subject));
+        cluster.getWorld().trace().countPath("client.cancel.repeated");
+        cancelPayout(request, code -> {
+            if (code == AdminResult.Code.PRECONDITION_FAILED) {
+                cancelledPayouts.remove(subject);
+            } else if (code == AdminResult.Code.NOT_FOUND) {
+                clients.createSession(Site.WEST).writePayouts(List.of(request), results -> {
+                    if (Results.findErrorCode(results.getFirst()).equals(Optional.of(ErrorCode.IDEMPOTENCY_CONFLICT))) {
+                        cancelledPayouts.remove(subject);
+                    }
+                });
+            }
+        });
+    }
+
+    private boolean isCancelled(int shard, String key) {
+        return repeatsLostOrders
+                ? cancelledPayouts.containsKey(new Subject(shard, key))
+                : findSurvivingPoint(cancelledPayouts, shard, key).isPresent();
+    }
+
     private void checkSend(PayoutRequest request) {
         String key = request.getIdempotencyKey();
         int shard = getShard(request.getAccountId());
-        verify(findSurvivingPoint(cancelledPayouts, shard, key).isEmpty(), "cancelled-payout-sent", "key=%s", key);
+        verify(!isCancelled(shard, key), "cancelled-payout-sent", "key=%s", key);
         PayoutModel payout = cluster.getModel(shard).findPayout(key);
         CommittedRecord batch = payout == null ? null : payout.getLastBatch();
         if (payout != null && batch != null) {
+            Acknowledgement run =
+                    cancelledRuns.get(new Subject(shard, payout.getEvidence().getPayRunId()));
+            verify(
+                    !repeatsLostOrders || run == null || batch.committedAtNanos() <= run.receivedAtNanos(),
+                    "cancelled-pay-run-sent",
+                    "key=%s was batched after the acknowledgement %s",
+                    key,
+                    run);
             findSurvivingPoint(cancelledRuns, shard, payout.getEvidence().getPayRunId())
                     .ifPresent(point -> verify(
                             batch.position() <= point.getPosition(),
@@ -114,9 +180,7 @@ public final class Cancellations {
                 "cancelled-without-request",
                 "%s",
                 payout);
-        if (payout.hasCancelledBy()
-                || findSurvivingPoint(cancelledPayouts, getShard(evidence.getAccountId()), key)
-                        .isPresent()) {
+        if (payout.hasCancelledBy() || isCancelled(getShard(evidence.getAccountId()), key)) {
             verify(
                     payout.getState() == PayoutState.CANCELLED
                             && cluster.getBank().findReceipt(key) == null,

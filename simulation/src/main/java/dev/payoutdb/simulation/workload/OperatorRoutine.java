@@ -10,6 +10,7 @@ import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's periodic duties: signing off ledgers, and cancelling and replacing uncertain payouts. */
 public final class OperatorRoutine {
@@ -22,6 +23,7 @@ public final class OperatorRoutine {
     private final SeededRandom random;
     private boolean resolving;
     private boolean fenceConfirmed;
+    private @Nullable Cancellations cancellations;
 
     public OperatorRoutine(Operator operator, Clients clients) {
         this.cluster = clients.cluster;
@@ -40,6 +42,12 @@ public final class OperatorRoutine {
         fenceConfirmed = true;
     }
 
+    /** Repeats the lost ones among {@code orders} before each resume that follows a forced ledger's sign-off. */
+    public void setCancellations(Cancellations orders) {
+        cancellations = orders;
+        orders.includeLostOrders();
+    }
+
     public void start() {
         cluster.getWorld().scheduler().schedule(random.nextLong(MAX_INTERVAL_MS), this::start);
         for (int shard : cluster.getShards()) {
@@ -55,7 +63,8 @@ public final class OperatorRoutine {
                     operator.signOff(shard, ledger.getEpoch());
                 }
             }
-            if (cluster.getModel(shard).awaitsLostOrders()) {
+            if (cluster.getModel(shard).awaitsLostOrders()
+                    && (cancellations == null || cancellations.repeatLostOrders(shard, clients))) {
                 operator.setOutboxPaused(shard, false);
             }
             if (resolving) {

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.external.BankFaults;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,24 @@ class BankEchoTest extends ForcedScenario {
                 .extracting(Contradiction::getIdempotencyKey)
                 .containsAll(
                         invalid.stream().map(PayoutRequest::getIdempotencyKey).toList());
+    }
+
+    @Test
+    void replaysARebuiltPayoutWhoseReferenceTheBankHasCut() {
+        startWithOneRegion(SEED, 1);
+        PayoutRequest lost = writeLostPayout(
+                createRequest().toBuilder().setReference("Wages").build());
+        bank.addLogEntry(BankProvider.createReceipt(lost, "first", false));
+        rebuildFromTheLog();
+        confirmAndSignOff();
+
+        write(
+                createSession(),
+                lost.toBuilder().setReference("Wages for January").build());
+
+        assertError(
+                tryWrite(createSession(), lost.toBuilder().setReference("Bonus").build()),
+                ErrorCode.IDEMPOTENCY_CONFLICT);
     }
 
     @Test
@@ -114,10 +133,13 @@ class BankEchoTest extends ForcedScenario {
     }
 
     private PayoutRequest writeLostPayout() {
+        return writeLostPayout(createRequest());
+    }
+
+    private PayoutRequest writeLostPayout(PayoutRequest request) {
         setBankConnected(false);
         stallReplication();
         cluster.runFor(1_000);
-        PayoutRequest request = createRequest();
         write(createSession(), request);
         loseEast();
         setBankConnected(true);

@@ -213,7 +213,7 @@ class CancellationTest extends ForcedScenario {
                 .isPresent();
         loseEast();
         forceFailover();
-        confirmAndSignOff();
+        signOffWithoutResume(0);
         feed.verifyComplete(List.of(awaitState(skipped.getIdempotencyKey(), PayoutState.PENDING)));
         operator.setOutboxPaused(0, false);
     }

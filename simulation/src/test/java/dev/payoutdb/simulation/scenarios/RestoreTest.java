@@ -116,6 +116,58 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
+    void acceptsTheTokenOfAPayoutThatChangedBeforeOldDisksWereDetected(long seed) {
+        start(seed);
+        ClusterImage image = copyAllDisks();
+        payNewPayout(createSession());
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        cluster.runFor(OBSERVATION_MS);
+        PayoutRequest request = createRequest();
+        write(createSession(), request);
+        cluster.runFor(1_000);
+        reads.remove();
+        awaitRestoreEpochs();
+        signOffWithoutResume(0);
+
+        Session payoutReader = createSession();
+        assertThat(tryRead(payoutReader, request.getIdempotencyKey(), ZERO_BUDGET))
+                .isInstanceOf(Result.Success.class);
+        Session accountReader = createSession();
+        accountReader.readAccount(request.getAccountId(), ZERO_BUDGET, _ -> {});
+        cluster.runFor(2_000);
+
+        write(payoutReader, createRequest());
+        write(accountReader, createRequest());
+    }
+
+    @SeededTest
+    void losesATokenOfALaterEpochThatBothHistoriesUsed(long seed) {
+        start(seed);
+        ClusterImage image = copyAllDisks();
+        cluster.runFor(3_000);
+        awaitPromotionAfter(cluster.getPrimary(0)::crash);
+        long reusedEpoch = getModel().getEpoch();
+        Session lostSession = createSession();
+        PayoutRequest lost = payNewPayout(lostSession);
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        cluster.runFor(OBSERVATION_MS);
+        awaitPromotionAfter(cluster.getPrimary(0)::crash);
+        assertThat(getModel().getEpoch()).isEqualTo(reusedEpoch);
+        writePayouts(30);
+        cluster.runFor(1_000);
+        reads.remove();
+
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+
+        assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
+    }
+
+    @SeededTest
     void keepsTheBlockerWhenTheFirstPrimaryDiesDuringItsScan(long seed) {
         start(seed);
         ClusterImage image = copyAllDisks();

@@ -2,12 +2,17 @@ package dev.payoutdb.server.node.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +44,12 @@ public final class LedgerBook {
     /** The union of all ledgers' {@code withheld_account_ids}. */
     private final Set<String> withheldAccountIds = new HashSet<>();
 
+    /** The epochs from a superseded assumption up to its forced ledger. A lost history may have used them too. */
+    private final RangeMap<Long, Ledger> supersedingLedgerByEpoch = TreeRangeMap.create();
+
+    /** Spares the later epochs a search. */
+    private long lastSupersedingEpoch;
+
     /** A changed ledger. A reconciliation updates the same one for every entry. */
     private @Nullable Ledger lastUpdated;
 
@@ -51,6 +62,7 @@ public final class LedgerBook {
         ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
         ledgers.values().forEach(ledger -> withheldKeys.addAll(ledger.row.getWithheldKeysList()));
         indexWithheldAccounts();
+        indexReusedEpochs();
     }
 
     /** Returns all ledgers, oldest first. */
@@ -128,6 +140,44 @@ public final class LedgerBook {
         openLedgers.stream()
                 .filter(Ledger::hasOpenAssumption)
                 .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.setSupersedingEpoch(forcedEpoch));
+        indexReusedEpochs();
+    }
+
+    private void indexReusedEpochs() {
+        for (Ledger ledger : ledgers.values()) {
+            if (ledger.getSupersedingEpoch() != 0 && EpochStarts.assumesCurrentWitnesses(ledger.getStart())) {
+                supersedingLedgerByEpoch.put(
+                        Range.closedOpen(ledger.getEpoch(), ledger.getSupersedingEpoch()),
+                        requireNonNull(ledgers.get(ledger.getSupersedingEpoch())));
+                lastSupersedingEpoch = Math.max(lastSupersedingEpoch, ledger.getSupersedingEpoch());
+            }
+        }
+    }
+
+    /** Returns the forced ledger that followed {@code epoch}, if that epoch ran on disks that may have been old. */
+    private @Nullable Ledger findSupersedingLedger(long epoch) {
+        return epoch < lastSupersedingEpoch ? supersedingLedgerByEpoch.get(epoch) : null;
+    }
+
+    /** Returns {@code payout} with a version that a session can present. One of a superseded epoch counts as lost. */
+    StoredPayout raiseSupersededVersion(StoredPayout payout) {
+        Ledger ledger = findSupersedingLedger(payout.getVersionEpoch());
+        return ledger == null
+                ? payout
+                : payout.toBuilder()
+                        .setVersionEpoch(ledger.getEpoch())
+                        .setVersion(ledger.getStartPosition())
+                        .build();
+    }
+
+    StoredAccount raiseSupersededVersion(StoredAccount account) {
+        Ledger ledger = findSupersedingLedger(account.getVersionEpoch());
+        return ledger == null
+                ? account
+                : account.toBuilder()
+                        .setVersionEpoch(ledger.getEpoch())
+                        .setVersion(ledger.getStartPosition())
+                        .build();
     }
 
     /** Returns the newest forced ledger that is not signed off. Receipts may name payouts of its unknown range. */
@@ -157,14 +207,10 @@ public final class LedgerBook {
 
     /** Classifies {@code token} against the log that is applied up to {@code applied}. */
     TokenCheck checkToken(LogPoint token, LogPoint applied) {
-        if (token.getEpoch() < applied.getEpoch()) {
-            Ledger ledger = ledgers.get(token.getEpoch());
-            if (ledger != null
-                    && ledger.getSupersedingEpoch() != 0
-                    && EpochStarts.assumesCurrentWitnesses(ledger.getStart())) {
-                // The lost history may have used the same epoch and position for another record.
-                return new TokenCheck.Lost(ledger.getSupersedingEpoch());
-            }
+        Ledger superseding = findSupersedingLedger(token.getEpoch());
+        if (superseding != null && token.getEpoch() < applied.getEpoch()) {
+            // The lost history may have used the same epoch and position for another record.
+            return new TokenCheck.Lost(superseding.getEpoch());
         }
         TokenCheck check = classifyPoint(token, applied);
         return check instanceof TokenCheck.Invalid && findPossibleRestore().isPresent()

@@ -170,7 +170,12 @@ public final class ShardState implements StateView {
     @Override
     public @Nullable StoredPayout findPayout(String idempotencyKey) {
         StoredPayout row = reloading ? null : tables.payouts.find(idempotencyKey);
-        return row == null ? null : ledgers.ranges.addMemberships(row);
+        if (row == null) {
+            return null;
+        }
+        StoredPayout payout = ledgers.ranges.addMemberships(row);
+        // A resolution that an earlier release committed names the version that it showed.
+        return usesRulesOfVersion4() ? ledgers.raiseSupersededVersion(payout) : payout;
     }
 
     /** Returns the version that clients see of the payout of {@code row}. */
@@ -200,7 +205,10 @@ public final class ShardState implements StateView {
     @Override
     public @Nullable StoredAccount findAccount(String accountId) {
         byte[] row = reloading ? null : tables.accounts.find(accountId);
-        return row == null ? null : ledgers.ranges.raiseVersion(Protos.parse(StoredAccount.parser(), row));
+        return row == null
+                ? null
+                : ledgers.raiseSupersededVersion(
+                        ledgers.ranges.raiseVersion(Protos.parse(StoredAccount.parser(), row)));
     }
 
     @Override

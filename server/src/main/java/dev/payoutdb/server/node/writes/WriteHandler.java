@@ -309,7 +309,7 @@ public final class WriteHandler {
         context.send(completed.router(), reply);
     }
 
-    /** A payout that is known only from its receipt has the provider's echo, which may lack the metadata or respell the name. */
+    /** A payout that is known only from its receipt has the provider's echo, which may lack the metadata, or alter the name or the reference. */
     private static boolean matchesEcho(StoredPayoutOrBuilder existing, ByteString body) {
         if (existing.getEvidence().getForcedLedgerEpoch() == 0
                 || existing.getBody().isEmpty()) {
@@ -318,6 +318,6 @@ public final class WriteHandler {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), body);
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), existing.getBody());
         return PaymentHash.compute(request).equals(PaymentHash.compute(echo))
-                && request.getReference().equalsIgnoreCase(echo.getReference());
+                && EchoedReferences.matchesReference(echo.getReference(), request.getReference());
     }
 }
