@@ -7,6 +7,8 @@ import dev.payoutdb.server.security.Pem;
 import dev.payoutdb.server.security.ProcessSecrets;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -14,10 +16,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.Collections;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the expiry of a certificate that a process has loaded, as a gauge and as a condition. */
 record CertificateExpiry(String processName, String purpose, Instant expiry, InstantSource clock)
@@ -25,37 +27,46 @@ record CertificateExpiry(String processName, String purpose, Instant expiry, Ins
     private static final Duration WARNING_PERIOD = Duration.ofDays(21);
     private static final Duration CRITICAL_PERIOD = Duration.ofDays(3);
 
-    /** Covers the transport certificate, its authority and, if the process serves HTTPS, that certificate. */
+    /** Covers the transport certificate, its authority, a served HTTPS certificate, and a coordinator's ZooKeeper files. */
     static void registerAll(ProcessContext context) {
         ProcessSecrets secrets = context.secrets();
         register(context, "transport", context.identity()::getCertificateExpiry);
         register(context, "authority", context.identity()::getAuthorityExpiry);
         if (Stream.of(context.config().apiAddress(), context.config().monitoringAddress())
                 .anyMatch(address -> address != null && !address.isLoopback())) {
-            Instant httpsExpiry = Collections.min(readExpiries(secrets.getHttpsCertificate()));
+            Instant httpsExpiry = readExpiry(secrets.getHttpsCertificate());
             register(context, "https", () -> httpsExpiry);
+        }
+        if (context.config().zookeeper() != null) {
+            Instant memberExpiry = readExpiry(secrets.getZooKeeperKeyStore());
+            register(context, "zookeeper", () -> memberExpiry);
+            Instant authorityExpiry = readExpiry(secrets.getZooKeeperTrustStore());
+            register(context, "zookeeper_authority", () -> authorityExpiry);
         }
     }
 
-    private static void register(ProcessContext context, String purpose, Supplier<Instant> expiry) {
+    /** While {@code expiry} gives null, there is no such certificate, and the gauge is NaN. */
+    static void register(ProcessContext context, String purpose, Supplier<@Nullable Instant> expiry) {
         Gauge.builder(
                         "payoutdb.certificate.expiry.time.seconds",
-                        () -> expiry.get().getEpochSecond())
+                        () -> Optional.ofNullable(expiry.get())
+                                .map(time -> (double) time.getEpochSecond())
+                                .orElse(Double.NaN))
                 .description("When a certificate that the process has loaded expires, in Unix time.")
                 .tag("purpose", purpose)
                 .register(context.metrics());
         context.conditions()
-                .addSource(sink -> new CertificateExpiry(
-                                context.config().name(), purpose, expiry.get(), InstantSource.system())
-                        .reportConditions(sink));
+                .addSource(sink -> Optional.ofNullable(expiry.get())
+                        .ifPresent(time -> new CertificateExpiry(
+                                        context.config().name(), purpose, time, InstantSource.system())
+                                .reportConditions(sink)));
     }
 
-    private static List<Instant> readExpiries(Path file) {
+    private static Instant readExpiry(Path file) {
         try {
-            return Pem.readCertificates(file).stream()
-                    .map(certificate -> certificate.getNotAfter().toInstant())
-                    .toList();
-        } catch (IOException | GeneralSecurityException e) {
+            return Pem.findEarliestExpiry(Files.readString(file, StandardCharsets.ISO_8859_1))
+                    .orElseThrow(() -> new GeneralSecurityException(file + " has no certificate"));
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new ConfigurationException("Cannot read the certificate %s: %s".formatted(file, e), e);
         }
     }

@@ -1,9 +1,12 @@
 package dev.payoutdb.server.process;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.coordinator.EnsembleAdmission;
 import dev.payoutdb.server.coordinator.zookeeper.EnsembleFiles;
 import dev.payoutdb.server.coordinator.zookeeper.ZooKeeperStore;
+import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.protocol.DamageConditions;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,7 @@ final class CoordinatorHost implements Service {
         files = new EnsembleFiles(directory.getZooKeeperPath());
         CountDownLatch admitted = new CountDownLatch(1);
         admission = new EnsembleAdmission(runtime.getEnvironment(), files.readIdentity(), admitted::countDown);
+        context.conditions().addSource(this::reportQuorum);
         runtime.start(admission::start);
         if (Uninterruptibles.awaitUninterruptibly(admitted, START_TIMEOUT)) {
             startService();
@@ -40,6 +44,20 @@ final class CoordinatorHost implements Service {
                 Uninterruptibles.awaitUninterruptibly(admitted);
                 startService();
             });
+        }
+    }
+
+    /** Routers count a coordinator as voting unless it reports this, so it must hold from the first report on. */
+    private void reportQuorum(Conditions.Sink sink) {
+        if (!isReady()) {
+            sink.add(
+                    ConditionCodes.COORDINATOR_WITHOUT_QUORUM,
+                    Severity.WARNING,
+                    context.config().name(),
+                    service.isPresent()
+                            ? "The coordinator is in no quorum."
+                            : "The coordinator is in no quorum. It is starting, or waits for a peer of its ensemble.",
+                    "Check its log, and its links to the other coordinators.");
         }
     }
 

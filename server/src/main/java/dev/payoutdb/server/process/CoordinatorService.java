@@ -2,7 +2,6 @@ package dev.payoutdb.server.process;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.Address;
@@ -12,7 +11,6 @@ import dev.payoutdb.server.coordinator.Coordinator;
 import dev.payoutdb.server.coordinator.zookeeper.DamagedDatabaseException;
 import dev.payoutdb.server.coordinator.zookeeper.EnsembleConfig;
 import dev.payoutdb.server.coordinator.zookeeper.ZooKeeperStore;
-import dev.payoutdb.server.health.ConditionCodes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -36,16 +34,6 @@ final class CoordinatorService implements Service {
                 .accept(new IllegalStateException("ZooKeeper has failed with exitCode=" + exitCode
                         + ". The preceding log lines have the cause.")));
         store = startStore(context, directory);
-        context.conditions().addSource(sink -> {
-            if (!store.isConnected()) {
-                sink.add(
-                        ConditionCodes.COORDINATOR_WITHOUT_QUORUM,
-                        Severity.WARNING,
-                        context.config().name(),
-                        "The coordinator is in no quorum.",
-                        "Check its log, and its links to the other coordinators.");
-            }
-        });
         records = new RecordFile(directory);
         runtime.run(() -> new Coordinator(
                         runtime.getEnvironment().withNetwork(network),

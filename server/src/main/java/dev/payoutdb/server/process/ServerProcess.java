@@ -113,6 +113,7 @@ public final class ServerProcess {
         if (directory != null) {
             ProcessMetrics.register(metrics, directory);
             new DiskSpaceMonitor(config.name(), directory::getUsableBytes, conditions).start();
+            DiskLatencyMonitor.start(config.name(), directory.getLatencyProbePath(), conditions);
         }
         ExecutorService blockingExecutor = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("blocking-", 0).daemon().factory());
@@ -126,7 +127,6 @@ public final class ServerProcess {
             monitoring.setService(service);
             if (directory != null) {
                 new DirectoryWatchdog(directory.listPermanentPaths()).start(this::haltOnError);
-                new DiskLatencyMonitor(config.name(), directory.getLatencyProbePath(), conditions).start();
                 new StoreVerifier(context, directory, service.getStoreChecks()).start();
             }
         } catch (UnsupportedFormatException e) {

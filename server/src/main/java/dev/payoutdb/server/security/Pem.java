@@ -1,5 +1,6 @@
 package dev.payoutdb.server.security;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -10,14 +11,23 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Reads and writes PEM with the JDK alone. Given a key file, Netty would load Bouncy Castle's provider, which adds 800
  * classes to the start of every process.
  */
 public final class Pem {
+    private static final Pattern CERTIFICATE_BLOCK =
+            Pattern.compile("-----BEGIN CERTIFICATE-----([^-]*)-----END CERTIFICATE-----");
+
     private Pem() {}
 
     public static X509Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
@@ -38,6 +48,18 @@ public final class Pem {
             }
             return certificates;
         }
+    }
+
+    /** Returns when the first of the certificates in {@code text} expires. Other blocks, such as a key, are skipped. */
+    public static Optional<Instant> findEarliestExpiry(String text) throws GeneralSecurityException {
+        List<Instant> expiries = new ArrayList<>();
+        for (Matcher block = CERTIFICATE_BLOCK.matcher(text); block.find(); ) {
+            X509Certificate certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
+                    .generateCertificate(
+                            new ByteArrayInputStream(Base64.getMimeDecoder().decode(block.group(1))));
+            expiries.add(certificate.getNotAfter().toInstant());
+        }
+        return expiries.stream().min(Comparator.naturalOrder());
     }
 
     /** Reads an unencrypted PKCS#8 elliptic-curve key. */

@@ -119,6 +119,24 @@ class HealthIT {
     }
 
     @Test
+    void namesACoordinatorThatRestartsWithoutItsPeers() {
+        api.cluster.kill("coordinator-east", "coordinator-west", "coordinator-central");
+        awaitCondition("no_coordinator_quorum");
+        api.cluster.start("coordinator-east");
+
+        assertThat(awaitCondition("coordinator_without_quorum").get("title").asText())
+                .isEqualTo("coordinator-east");
+        api.cluster.start("coordinator-west", "coordinator-central");
+    }
+
+    @Test
+    void publishesTheExpiryOfTheZooKeeperCertificates() throws IOException {
+        assertThat(readMetrics("coordinator-east"))
+                .containsPattern("payoutdb_certificate_expiry_time_seconds\\{.*purpose=\"zookeeper\".*} [12]")
+                .contains("purpose=\"zookeeper_authority\"");
+    }
+
+    @Test
     void givesOperatorsAndClientsTheCauseOfRefusedWrites() {
         api.cluster.pause("witness-0-west", "witness-0-central");
 

@@ -87,7 +87,9 @@ final class ProcessRules {
     void checkReachability() {
         List<ProcessView> coordinators = listProcesses(ProcessKind.COORDINATOR);
         long votingCount = coordinators.stream()
-                .filter(view -> view.isReachable() && !view.hasCondition(ConditionCodes.COORDINATOR_WITHOUT_QUORUM))
+                .filter(view -> view.isReachable()
+                        && !view.hasCondition(ConditionCodes.COORDINATOR_WITHOUT_QUORUM)
+                        && !view.hasCondition(ConditionCodes.DISK_STALLED))
                 .count();
         if (votingCount <= coordinators.size() / 2) {
             sink.add(

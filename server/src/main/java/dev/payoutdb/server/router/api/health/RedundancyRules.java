@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.router.NodeReport;
 import dev.payoutdb.server.router.api.operator.ShardView;
 import java.util.ArrayList;
@@ -74,12 +75,15 @@ final class RedundancyRules {
                 shard -> sink.add(code, Severity.WARNING, ShardRules.SUBJECT_PREFIX + shard.shard(), text, remedy));
     }
 
-    private static Optional<NodeReport> findRemoteStandby(ShardView shard) {
+    private Optional<NodeReport> findRemoteStandby(ShardView shard) {
         String primarySite = shard.findPrimary().orElseThrow().process().site();
         return shard.nodes().stream()
                 .filter(node ->
                         node.process().name().equals(shard.getPrimaryStatus().getStandby()))
                 .filter(node -> node.reachable() && !node.process().site().equals(primarySite))
+                .filter(node -> findReachable(node.process().name())
+                        .filter(view -> view.hasCondition(ConditionCodes.DISK_STALLED))
+                        .isEmpty())
                 .findFirst();
     }
 

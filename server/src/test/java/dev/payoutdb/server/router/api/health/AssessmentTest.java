@@ -96,6 +96,16 @@ class AssessmentTest {
     }
 
     @Test
+    void countsNoProcessWithAStalledDiskForAFailover() {
+        for (String name : List.of("standby", "coordinator-east", "coordinator-west")) {
+            addCondition(name, ConditionCodes.DISK_STALLED, name).setSeverity(Severity.WARNING);
+        }
+
+        assertThat(listConditions())
+                .contains("CRITICAL no_coordinator_quorum coordinators", "WARNING no_standby Shard 0");
+    }
+
+    @Test
     void isCriticalWhileAServingPrimaryRefusesWrites() {
         primary.getWriteRefusalBuilder().setCode("witnesses_full");
 
