@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,7 @@ final class BatchSender {
 
     private long unsettledByteCount;
     private int consecutiveUnwrittenCount;
-    private String lastAnsweredKey = "";
+    private Receipt lastAnsweredReceipt = Receipt.getDefaultInstance();
     private long lastAnsweredSentAtMs;
     private long answerCount;
     private long lastAnswerAtMs;
@@ -131,7 +132,13 @@ final class BatchSender {
     }
 
     String getLastAnsweredKey() {
-        return lastAnsweredKey;
+        return lastAnsweredReceipt.getIdempotencyKey();
+    }
+
+    /** Returns a receipt of the last answered request, if that was sent after the monotonic {@code timeMs}. */
+    Optional<Receipt> findReceiptSentAfter(long timeMs) {
+        return Optional.of(lastAnsweredReceipt)
+                .filter(receipt -> !receipt.getReceiptId().isEmpty() && lastAnsweredSentAtMs > timeMs);
     }
 
     long getLastAnsweredSentAtMs() {
@@ -160,12 +167,13 @@ final class BatchSender {
     /** Returns the most payouts that a pull of {@code shard} may ask for now, which may be 0. */
     int getMaxPullSize(int shard) {
         // While answers keep coming, batches may queue, so that a full window costs no round trip to a primary.
-        boolean isBlocked = !hasCapacity()
-                && (breaker.isRecovering()
-                        || environment.loop().monotonicMillis() - lastAnswerAtMs > MAX_PREFETCH_WAIT_MS);
-        return isBlocked || queuedByteCount >= MAX_QUEUED_BYTES
-                ? 0
-                : Math.min(getMaxRequestSize(), rejectedPayouts.getMaxPullSize(shard));
+        boolean mayPrefetch = !breaker.isRecovering()
+                && environment.loop().monotonicMillis() - lastAnswerAtMs <= MAX_PREFETCH_WAIT_MS;
+        if ((!hasCapacity() && !mayPrefetch) || queuedByteCount >= MAX_QUEUED_BYTES) {
+            return 0;
+        }
+        int maxPullSize = Math.min(getMaxRequestSize(), rejectedPayouts.getMaxPullSize(shard));
+        return mayPrefetch ? maxPullSize : Math.min(maxPullSize, breaker.getFreeCount());
     }
 
     private int getMaxRequestSize() {
@@ -173,7 +181,8 @@ final class BatchSender {
     }
 
     private boolean hasCapacity() {
-        return breaker.hasCapacity() && unsettledByteCount < MAX_UNSETTLED_BYTES;
+        return breaker.hasCapacity(queue.isEmpty() ? 1 : queue.getFirst().getPayoutCount())
+                && unsettledByteCount < MAX_UNSETTLED_BYTES;
     }
 
     int getQueuedPayoutCount() {
@@ -228,7 +237,7 @@ final class BatchSender {
     /** Sends one request with the oldest batches that fit. A batch is never split. The caller has checked the permit. */
     void sendRequest() {
         removeUnsendableBatches();
-        int requestSize = getMaxRequestSize();
+        int requestSize = Math.min(getMaxRequestSize(), breaker.getFreeCount());
         long nowNanos = environment.loop().nanoTime();
         long timeoutNanos = Long.MAX_VALUE;
         List<Batch> members = new ArrayList<>();
@@ -290,7 +299,7 @@ final class BatchSender {
                     answerCount++;
                     lastAnswerAtMs = environment.loop().monotonicMillis();
                     breaker.recordAnswer(request.admission());
-                    lastAnsweredKey = receipts.getLast().getIdempotencyKey();
+                    lastAnsweredReceipt = receipts.getLast();
                     lastAnsweredSentAtMs = request.sentAtMs();
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
@@ -347,7 +356,7 @@ final class BatchSender {
         settleRequest(request);
         Refusal refusal = Refusal.newBuilder()
                 .setLookupDelayMs(getLookupDelayMs(request))
-                .setControlKey(lastAnsweredKey)
+                .setControlKey(getLastAnsweredKey())
                 .setControlKeySentAtMs(lastAnsweredSentAtMs)
                 .setRefusedAtMs(environment.loop().monotonicMillis())
                 .build();

@@ -55,13 +55,18 @@ final class CircuitBreaker {
         if (nowMs < openUntilMs) {
             return 0;
         }
-        return isRecovering() ? Math.min(window, maxWindow) : maxWindow;
+        return Math.max(1, isRecovering() ? Math.min(window, maxWindow) : maxWindow - failedCount);
     }
 
-    /** Returns whether a request may begin. The last request can exceed the window. */
-    boolean hasCapacity() {
+    /** Returns whether a request of {@code payoutCount} may begin. The last request can exceed the window, but not its maximum. */
+    boolean hasCapacity(int payoutCount) {
         return nowMs >= openUntilMs
-                && (inFlightCount == 0 || inFlightCount + failedCount < Math.min(window, maxWindow));
+                && (inFlightCount == 0 || (inFlightCount + failedCount < window && payoutCount <= getFreeCount()));
+    }
+
+    /** Returns how many more payouts {@code max_in_flight_payouts} admits. */
+    int getFreeCount() {
+        return Math.max(inFlightCount == 0 ? 1 : 0, maxWindow - inFlightCount - failedCount);
     }
 
     boolean isRecovering() {
@@ -107,6 +112,7 @@ final class CircuitBreaker {
         }
         failureBits = (failureBits << 1) | 1;
         if (isRecovering()
+                || failedCount + admission.payoutCount() >= maxWindow
                 || Integer.numberOfTrailingZeros(~failureBits) >= MAX_CONSECUTIVE_FAILURES
                 || Integer.bitCount(failureBits) >= MAX_RECENT_FAILURES) {
             generation++;

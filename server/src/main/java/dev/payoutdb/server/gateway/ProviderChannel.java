@@ -44,7 +44,7 @@ final class ProviderChannel {
         this.saturation = new SaturationDetector(nowMs);
         this.conditions = new ProviderConditions(environment.processName(), provider, limiter, sender, nowMs);
         this.lookups = new ReceiptLookupQueue(provider, limiter);
-        this.scanner = new ReceiptLogScanner(environment, provider, limiter);
+        this.scanner = new ReceiptLogScanner(environment, provider, limiter, sender);
     }
 
     String getProviderId() {
@@ -100,6 +100,7 @@ final class ProviderChannel {
                 sender,
                 () -> Pull.newBuilder()
                         .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
+                        .setRecovering(sender.getBreaker().isRecovering())
                         .setSaturated(saturation.isSaturated())
                         .setControlKey(sender.getLastAnsweredKey())
                         .setControlKeySentAtMs(sender.getLastAnsweredSentAtMs())

@@ -61,6 +61,11 @@ final class ProviderChannels {
         }
         providers.forEach((id, provider) -> channels.computeIfAbsent(id, _ -> channelFactory.apply(id, provider)));
         for (ProviderChannel channel : List.copyOf(drainingChannels)) {
+            // A request of the old adapter can still be throttled while it drains.
+            ProviderChannel successor = channels.get(channel.getProviderId());
+            if (successor != null) {
+                successor.getLimiter().inheritThrottling(channel.getLimiter());
+            }
             if (channel.getSender().getInFlightRequestCount() == 0) {
                 drainingChannels.remove(channel);
                 source.releaseProvider(channel.getProvider());

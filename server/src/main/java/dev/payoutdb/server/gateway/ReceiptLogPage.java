@@ -30,6 +30,7 @@ final class ReceiptLogPage {
             int startOffset,
             int bodyOffset,
             int endOffset,
+            int receiptIdHash,
             boolean isInvalid,
             int accountShard,
             int claimShard,
@@ -96,6 +97,16 @@ final class ReceiptLogPage {
                 : OptionalInt.empty();
     }
 
+    /** Returns whether the page has an entry with the ID and the key of {@code expected}. */
+    boolean containsReceipt(Receipt expected) {
+        int receiptIdHash = expected.getReceiptId().hashCode();
+        return receipts.stream()
+                .filter(routed -> routed.receiptIdHash() == receiptIdHash)
+                .map(this::readReceipt)
+                .anyMatch(receipt -> receipt.getReceiptId().equals(expected.getReceiptId())
+                        && receipt.getIdempotencyKey().equals(expected.getIdempotencyKey()));
+    }
+
     private boolean isPrecededBy(long index, String receiptId) {
         return index > 0
                 && index <= receipts.size()
@@ -150,6 +161,7 @@ final class ReceiptLogPage {
                 startOffset,
                 startOffset + summary.getSerializedSize(),
                 output.getTotalBytesWritten(),
+                receipt.getReceiptId().hashCode(),
                 !receipt.getInvalidReason().isEmpty(),
                 shardMap.getAccountShard(request.getAccountId()),
                 claimShard,

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * that all shards start theirs together.
  *
  * <p>The last page serves only periodic reads, and those that arrived before it was requested. So the end of any other
- * scan proves that the log had no more receipts when its last read arrived.
+ * scan proves that the log had no more receipts when its last read arrived. A scan with an ID also ends at the receipt
+ * of a request that was sent after its first read, because other shards can lengthen the log faster than it is read.
  */
 final class ReceiptLogScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptLogScanner.class);
@@ -57,12 +58,17 @@ final class ReceiptLogScanner {
 
     private record Progress(long offset, long updatedAtMs) {}
 
+    /** {@code endReceipt} follows every receipt that the log had at {@code startedAtMs}. */
+    private record IdentifiedScan(long scanId, long startedAtMs, Optional<Receipt> endReceipt) {}
+
     /** A page that was requested after the arrival of the read {@code readSequence}. */
     private record CachedPage(ReceiptLogPage page, long readSequence, long receivedAtMs) {}
 
     private final Environment environment;
     private final BankProvider provider;
     private final RequestLimiter limiter;
+    private final BatchSender sender;
+    private final Map<Integer, IdentifiedScan> scansByShard = new TreeMap<>();
     private final List<WaitingRead> waitingReads = new ArrayList<>();
     /** Newest first. */
     private final Deque<CachedPage> cachedPages = new ArrayDeque<>();
@@ -75,13 +81,15 @@ final class ReceiptLogScanner {
     private long lastServedAtMs;
     private boolean fetching;
 
-    ReceiptLogScanner(Environment environment, BankProvider provider, RequestLimiter limiter) {
+    ReceiptLogScanner(Environment environment, BankProvider provider, RequestLimiter limiter, BatchSender sender) {
+        this.sender = sender;
         this.environment = environment;
         this.provider = provider;
         this.limiter = limiter;
     }
 
     void enqueue(int shard, ReceiptRead read, long nowMs, Consumer<ReceiptPage> onPage) {
+        recordScan(shard, read.getScan().getScanId(), nowMs);
         ReceiptLogCursor cursor = Protos.parse(ReceiptLogCursor.parser(), read.getCursor());
         WaitingRead waiting = new WaitingRead(shard, read, cursor, onPage, ++readCount, nowMs);
         if (findPage(waiting, cursor).isPresent()) {
@@ -92,6 +100,27 @@ final class ReceiptLogScanner {
             progressByShard.put(shard, new Progress(cursor.getOffset(), nowMs));
             waitingReads.add(waiting);
         }
+    }
+
+    private void recordScan(int shard, long scanId, long nowMs) {
+        IdentifiedScan scan = scansByShard.get(shard);
+        if (scan != null && scan.scanId() == scanId) {
+            scansByShard.put(
+                    shard,
+                    new IdentifiedScan(
+                            scanId,
+                            scan.startedAtMs(),
+                            scan.endReceipt().or(() -> sender.findReceiptSentAfter(scan.startedAtMs()))));
+        } else if (scanId != 0) {
+            scansByShard.put(shard, new IdentifiedScan(scanId, nowMs, Optional.empty()));
+        }
+    }
+
+    private boolean hasEndReceipt(ReceiptLogPage page, WaitingRead waiting) {
+        IdentifiedScan scan = scansByShard.get(waiting.shard());
+        return scan != null
+                && scan.scanId() == waiting.read().getScan().getScanId()
+                && scan.endReceipt().filter(page::containsReceipt).isPresent();
     }
 
     void checkTimeouts(long nowMs) {
@@ -219,18 +248,20 @@ final class ReceiptLogScanner {
         ReceiptLogCursor cursor = waiting.cursor();
         Optional<ReceiptLogPage> nextPage = findPage(waiting, cursor);
         boolean isEnd = false;
+        boolean isLastPage = false;
         // The count ends the loop if a provider's cursors form a cycle.
         for (int count = 0; count < CACHED_PAGE_COUNT && nextPage.isPresent() && receipts.size() < maxBytes; count++) {
             ReceiptLogPage page = nextPage.orElseThrow();
             receipts.writeBytes(
                     page.encodeReceipts(page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read()));
             cursor = page.getEnd();
-            isEnd = page.isLast();
+            isLastPage = page.isLast();
+            isEnd = isLastPage || hasEndReceipt(page, waiting);
             nextPage = isEnd ? Optional.empty() : findPage(waiting, cursor);
         }
         if (isEnd) {
             long intervalMs = environment.getSetting(Setting.RECEIPT_LOG_INTERVAL_MS);
-            reply.setNextRoundDelayMs(intervalMs - Math.floorMod(lastServedAtMs, intervalMs));
+            reply.setNextRoundDelayMs(!isLastPage ? 0 : intervalMs - Math.floorMod(lastServedAtMs, intervalMs));
             progressByShard.remove(waiting.shard());
         } else {
             reply.setNextCursor(cursor.toByteString());

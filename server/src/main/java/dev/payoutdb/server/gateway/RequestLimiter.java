@@ -78,6 +78,17 @@ final class RequestLimiter {
         permits.refill(nowMs, getRequestsPerSecond(), getBurstSize());
     }
 
+    /** Continues the throttling of {@code previous}, whose adapter to the same provider was replaced. */
+    void inheritThrottling(RequestLimiter previous) {
+        if (previous.pausedUntilMs <= Math.max(pausedUntilMs, nowMs)) {
+            return;
+        }
+        pausedUntilMs = previous.pausedUntilMs;
+        consecutiveSignalCount = previous.consecutiveSignalCount;
+        throttledSinceMs = previous.throttledSinceMs;
+        throttlesSubmissions = previous.throttlesSubmissions;
+    }
+
     void recordPeerUsage(RecorderProbe probe, RateUsage usage) {
         share.recordUsage(probe, usage, nowMs);
     }

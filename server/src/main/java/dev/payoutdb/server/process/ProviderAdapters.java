@@ -9,6 +9,7 @@ import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.gateway.ProviderSource;
+import dev.payoutdb.server.gateway.http.HttpBankProvider;
 import dev.payoutdb.server.security.ProcessSecrets;
 import java.net.URI;
 import java.util.LinkedHashMap;
@@ -108,6 +109,10 @@ final class ProviderAdapters implements ProviderSource {
         }
         LOG.info("Opening an adapter for provider={}", config.formatId());
         try {
+            // The ID has the adapter's name, so a built-in adapter is replaced by another.
+            if (adapter != null && adapter.provider() instanceof HttpBankProvider previous) {
+                return new Adapter(settings, new HttpBankProvider(settings, loop, previous));
+            }
             return new Adapter(settings, BankProviderFactory.openProvider(settings, loop));
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException("provider: " + e.getMessage(), e);

@@ -70,7 +70,7 @@ class FailingBankTest {
         for (int round = 0; round < 4; round++) {
             int earlierCount = bank.receipts.size();
             loop.advance(35_000);
-            assertThat(bank.receipts.size() - earlierCount).isBetween(5_000, (int) MAX_IN_FLIGHT_PAYOUTS + 1_000);
+            assertThat(bank.receipts.size() - earlierCount).isBetween(5_000, (int) MAX_IN_FLIGHT_PAYOUTS);
         }
         assertThat(getConditionCodes()).containsExactly("bank_slow");
         bank.latencyMs = 40;

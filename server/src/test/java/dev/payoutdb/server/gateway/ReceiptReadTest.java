@@ -214,7 +214,24 @@ class ReceiptReadTest {
     }
 
     @Test
+    void scanEndsAlthoughTheLogGrowsFasterThanItIsRead() {
+        PagedRead scan = startScanBesideSubmissions(
+                SCAN.toBuilder().setScan(ReceiptScan.newBuilder().setScanId(1)).build(), 500_000);
+        fixture.loop.advance(120_000);
+        assertThat(scan.complete).isTrue();
+        assertThat(bank.logReadCount * bank.logPageSize).isBetween(10_000, bank.receipts.size() / 2);
+    }
+
+    @Test
     void scanYieldsToSubmissionsWithoutStarving() {
+        PagedRead scan = startScanBesideSubmissions(SCAN, 50_000);
+        fixture.loop.advance(10_000);
+        assertThat(scan.failed).isFalse();
+        assertThat(bank.logReadCount).isBetween(5, 20);
+        assertThat(bank.requestSizes).hasSizeGreaterThan(170);
+    }
+
+    private PagedRead startScanBesideSubmissions(ReceiptRead read, int payoutCount) {
         bank.limits = new BankProvider.Limits(100, 20);
         IntStream.range(0, 100 * bank.logPageSize)
                 .forEach(index -> bank.recordArrival(GatewayFixture.createBody("k" + index)));
@@ -227,13 +244,9 @@ class ReceiptReadTest {
                 primary.receive(sent.envelope());
             }
         };
-        primary.createPayouts(50_000);
+        primary.createPayouts(payoutCount);
         fixture.announcePrimary(0, 1);
-        PagedRead scan = new PagedRead(1, SCAN);
-        fixture.loop.advance(10_000);
-        assertThat(scan.failed).isFalse();
-        assertThat(bank.logReadCount).isBetween(5, 20);
-        assertThat(bank.requestSizes).hasSizeGreaterThan(170);
+        return new PagedRead(1, read);
     }
 
     private List<String> readStore(int shard, long afterPosition) {

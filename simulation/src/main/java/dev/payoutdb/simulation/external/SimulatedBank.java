@@ -118,6 +118,10 @@ public final class SimulatedBank {
         unacceptableKeys.add(idempotencyKey);
     }
 
+    public void acceptAllPayouts() {
+        unacceptableKeys.clear();
+    }
+
     /** Makes every receipt echo another holder name than the bank received. */
     public void enableNameRewriting() {
         rewritesNames = true;

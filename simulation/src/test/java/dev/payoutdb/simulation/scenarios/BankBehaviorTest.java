@@ -77,6 +77,28 @@ class BankBehaviorTest extends Scenario {
     }
 
     @SeededTest
+    void paysThePayoutsBehindRejectedOnesAfterASwitchover(long seed) {
+        start(seed);
+        setBankConnected(false);
+        writePayouts(30).forEach(bank::rejectPayout);
+        setBankConnected(true);
+        cluster.runFor(50_000);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> validKeys = writePayouts(20);
+
+        awaitPromotionAfter(() -> operator.switchOver(0, eastReplica.getName()));
+        setBankConnected(true);
+
+        cluster.runUntil(
+                "the valid payouts are sent",
+                70_000,
+                () -> validKeys.stream().allMatch(key -> bank.findReceipt(key) != null));
+        bank.acceptAllPayouts();
+        cluster.runFor(60_000);
+    }
+
+    @SeededTest
     void settlesAndReconstructsFromRewrittenReceipts(long seed) {
         start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
         bank.enableNameRewriting();

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
@@ -85,6 +86,31 @@ class ConfigurationTest extends ForcedScenario {
         getMachine("gateway-east").setTopology(withProvider(SECOND_BANK));
         awaitField("provider", "second");
         assertThat(payAndGetProvider()).isEqualTo("second");
+    }
+
+    @SeededTest
+    void readsTheLogOfAnEarlierProviderBeforeItSendsThereAgain(long seed) {
+        start(seed);
+        editFiles(cluster.getMachines(), withProvider(new ProviderSpec("second")));
+        awaitField("provider", "second");
+        cluster.runFor(OBSERVATION_MS);
+        PacketFilter pulls = network.dropPackets(packet -> packet.hasKind(MessageCase.PULL));
+        PacketFilter scans =
+                network.dropPackets(packet -> packet.envelope().getReceiptRead().hasScan());
+        cluster.runFor(2_000);
+        PayoutRequest request = createRequest();
+        bank.addForeignReceipt(request);
+        String key = write(createSession(), request);
+
+        editFiles(cluster.getMachines(), cluster.getTopology());
+        awaitField("provider", "bank");
+        pulls.remove();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(firstPrimary.listConditionCodes()).contains("receipt_log_unread");
+        scans.remove();
+
+        awaitState(key, PayoutState.PAID);
+        assertThat(payAndGetProvider()).isEqualTo("bank");
     }
 
     @SeededTest

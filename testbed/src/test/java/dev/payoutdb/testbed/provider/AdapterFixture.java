@@ -65,8 +65,11 @@ abstract class AdapterFixture {
     }
 
     private BankProvider openAdapter(BankProviderConfig config) {
-        return BankProviderFactory.openProvider(
-                config, new NettyEventLoop(loops.next(), Runnable::run, Throwable::printStackTrace));
+        return BankProviderFactory.openProvider(config, createLoop());
+    }
+
+    NettyEventLoop createLoop() {
+        return new NettyEventLoop(loops.next(), Runnable::run, Throwable::printStackTrace);
     }
 
     /** Replaces {@link #adapter} with one that sends no metadata. */

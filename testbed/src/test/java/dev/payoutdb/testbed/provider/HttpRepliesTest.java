@@ -7,10 +7,14 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
+import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderConfig.Connection;
+import dev.payoutdb.server.gateway.http.HttpBankProvider;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +90,20 @@ class HttpRepliesTest extends AdapterFixture {
         assertThat(submitPayout()).isEqualTo(new SubmitResult.Throttled(3_600_000));
         assertThat(adapter.isReady()).isFalse();
         assertThat(adapter.getUnreadyReason()).contains("Retry-After");
+    }
+
+    @Test
+    void keepsRetryAfterWhenTheTokenChanges() throws Exception {
+        bank.scriptedReplies.add(SocketBank.formatReply(429, "Retry-After: 3600\r\n", ""));
+        assertThat(submitPayout()).isInstanceOf(SubmitResult.Throttled.class);
+        int probeCount = bank.getProbeCount();
+        BankProviderConfig config = new BankProviderConfig(
+                "http", URI.create("http://127.0.0.1:" + bank.getPort()), "rotated", adapter.getLimits());
+
+        try (BankProvider successor = new HttpBankProvider(config, createLoop(), (HttpBankProvider) adapter)) {
+            assertThat(successor.getUnreadyReason()).contains("Retry-After");
+            await().during(Duration.ofSeconds(1)).until(() -> bank.getProbeCount() == probeCount);
+        }
     }
 
     @Test

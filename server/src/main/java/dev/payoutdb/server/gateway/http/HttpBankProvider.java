@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The adapter for the HTTP provider API of docs/bank-provider.md. */
 public final class HttpBankProvider implements BankProvider {
@@ -77,10 +78,18 @@ public final class HttpBankProvider implements BankProvider {
     private volatile int logPageSize = MAX_LOG_PAGE_SIZE;
 
     public HttpBankProvider(BankProviderConfig config, EventLoop loop) {
+        this(config, loop, null);
+    }
+
+    /** Sends no request before the {@code Retry-After} of {@code previous}, the adapter to the same bank that this one replaces. */
+    public HttpBankProvider(BankProviderConfig config, EventLoop loop, @Nullable HttpBankProvider previous) {
         this.loop = loop;
         this.notProcessedStatuses = config.notProcessedStatuses();
         this.limits = new ProviderLimits(config.limits());
         this.pacer = new RequestPacer(limits);
+        if (previous != null) {
+            previous.pacer.copyPauseTo(pacer);
+        }
         this.client = new ProviderHttpClient(config, limits, pacer);
         this.probe = new ProviderProbe(client);
         probe.start();

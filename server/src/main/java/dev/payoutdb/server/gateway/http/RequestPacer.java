@@ -32,6 +32,11 @@ final class RequestPacer {
         }
     }
 
+    /** Makes {@code successor} wait for the rest of this pause. */
+    synchronized void copyPauseTo(RequestPacer successor) {
+        successor.pauseRequests(Math.ceilDiv(pausedUntilNanos - System.nanoTime(), 1_000_000), pauseReason);
+    }
+
     synchronized void recordRequest() {
         lastRequestAtNanos = System.nanoTime();
     }

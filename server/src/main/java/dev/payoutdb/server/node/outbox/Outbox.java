@@ -141,8 +141,8 @@ public final class Outbox implements StateListener {
                 && (!isFull || refusals.takeProbePermit())
                 && sizeLimit.takePermit(context.getMonotonicMs())) {
             Pull pull = puller.held.getFirst().request().getPull();
-            List<String> keys =
-                    queue.reserve(isFull ? 1 : Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
+            int limit = isFull ? 1 : Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts());
+            List<String> keys = pull.getRecovering() ? queue.reserveLeastRefused(limit) : queue.reserve(limit);
             if (keys.isEmpty()) {
                 continueScanLater();
                 return;

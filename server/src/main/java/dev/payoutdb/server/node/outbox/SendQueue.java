@@ -21,6 +21,7 @@ import java.util.Set;
 final class SendQueue implements StateListener {
     private static final int MAX_FRESH_ENTRIES = 50_000;
     private static final int MAX_SCANNED_ENTRIES = 5_000;
+    private static final int REFUSAL_SCAN_LIMIT = 100;
     static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long NO_BACKLOG = Long.MAX_VALUE;
     private static final int READ_AHEAD_BATCHES = 2;
@@ -101,6 +102,47 @@ final class SendQueue implements StateListener {
         int backlogCount = keys.size() - backlogStartIndex;
         reserveFresh(keys, limit, MAX_BATCH_BYTES);
         readAhead(keys.size() - backlogCount, backlogCount);
+        return keys;
+    }
+
+    /**
+     * Reserves up to {@code limit} of the payouts that were refused least often. A recovering circuit breaker opens again at one
+     * rejection, so payouts that the bank never accepts would stop all those behind them.
+     */
+    List<String> reserveLeastRefused(int limit) {
+        List<String> leastRefused = new ArrayList<>();
+        int minRefusalCount = Integer.MAX_VALUE;
+        boolean hasSeenRefusal = false;
+        List<IndexEntry> entries = state.scanPending(0, limit);
+        for (int scannedCount = 0; !entries.isEmpty() && scannedCount < MAX_SCANNED_ENTRIES; ) {
+            for (IndexEntry entry : entries) {
+                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
+                if (!PayoutRules.isSendable(payout) || reservedKeys.contains(entry.idempotencyKey())) {
+                    continue;
+                }
+                hasSeenRefusal |= payout.getRefusalCount() > 0;
+                if (payout.getRefusalCount() < minRefusalCount) {
+                    minRefusalCount = payout.getRefusalCount();
+                    leastRefused.clear();
+                }
+                if (payout.getRefusalCount() == minRefusalCount && leastRefused.size() < limit) {
+                    leastRefused.add(entry.idempotencyKey());
+                }
+            }
+            scannedCount += entries.size();
+            entries = minRefusalCount == 0 && leastRefused.size() == limit
+                    ? List.of()
+                    : state.scanPending(entries.getLast().position(), Math.max(limit, REFUSAL_SCAN_LIMIT));
+        }
+        if (!hasSeenRefusal) {
+            return reserve(limit);
+        }
+        List<String> keys = new ArrayList<>();
+        batchBytes = 0;
+        reserveFresh(keys, minRefusalCount == 0 ? 0 : limit, MAX_BATCH_BYTES);
+        for (int index = 0; index < leastRefused.size() && keys.size() < limit && !isBatchFull(); index++) {
+            reserveIfSendable(keys, leastRefused.get(index));
+        }
         return keys;
     }
 

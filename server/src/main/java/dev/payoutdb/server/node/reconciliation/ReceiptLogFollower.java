@@ -41,6 +41,9 @@ final class ReceiptLogFollower {
         long createdAtMs;
         boolean running;
 
+        /** The value of {@link #awaitsFirstRead} at the last check. */
+        boolean awaitedFirstRead;
+
         /** The last page of a scan that began too early to end {@link #blocksSending}. */
         @Nullable
         ReceiptPage prematurePage;
@@ -104,6 +107,11 @@ final class ReceiptLogFollower {
         for (String provider : providers) {
             Subscription subscription =
                     subscriptions.computeIfAbsent(provider, _ -> createSubscription(provider, !unchecked.isEmpty()));
+            if (awaitsFirstRead(provider) && !subscription.awaitedFirstRead) {
+                subscription.nextScanAtMs = nowMs;
+                subscription.reachedEndAtMs = nowMs;
+            }
+            subscription.awaitedFirstRead = awaitsFirstRead(provider);
             if (!subscription.running && nowMs >= subscription.nextScanAtMs) {
                 startScan(provider, subscription);
             }
@@ -123,12 +131,22 @@ final class ReceiptLogFollower {
         subscription.createdAtMs = context.getMonotonicMs();
         subscription.reachedEndAtMs = subscription.createdAtMs;
         subscription.nextScanAtMs = subscription.reachedEndAtMs
-                + (blocksSending || !state.hasReadReceiptLog(provider) ? 0 : getIntervalMs() / 2);
+                + (blocksSending
+                                || !state.getUnexplainedReceipts()
+                                        .getProgress(provider)
+                                        .getHasReachedEnd()
+                        ? 0
+                        : getIntervalMs() / 2);
         return subscription;
     }
 
+    /** Returns whether {@code provider} is in force, and gets no batch until its log has been read. */
+    private boolean awaitsFirstRead(String provider) {
+        return provider.equals(state.getConfiguration().getProvider()) && !state.hasReadReceiptLog(provider);
+    }
+
     private void startScan(String provider, Subscription subscription) {
-        boolean isPeriodic = !subscription.blocksSending;
+        boolean isPeriodic = !subscription.blocksSending && !awaitsFirstRead(provider);
         subscription.running = true;
         // A gateway may answer a periodic scan with a last page that is up to one interval old.
         long startedAtMs = context.getMonotonicMs();
@@ -146,7 +164,8 @@ final class ReceiptLogFollower {
                 commitLog.awaitAllApplied(() -> subscription.coveredUntilMs = coveredUntilMs);
                 subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
                 subscription.nextScanAtMs = Math.min(
-                        nowMs + page.getNextRoundDelayMs(), subscription.blocksSending ? visibleAtMs : Long.MAX_VALUE);
+                        nowMs + (awaitsFirstRead(provider) ? MIN_RETRY_DELAY_MS : page.getNextRoundDelayMs()),
+                        subscription.blocksSending ? visibleAtMs : Long.MAX_VALUE);
                 startDueScans();
             } else {
                 subscription.prematurePage = null;
@@ -210,8 +229,7 @@ final class ReceiptLogFollower {
                 ReceiptLag.reportWait(sink, context, provider, subscription.prematurePage, subscription.createdAtMs);
                 return;
             }
-            boolean isBlocked = subscription.blocksSending
-                    || (provider.equals(state.getConfiguration().getProvider()) && !state.hasReadReceiptLog(provider));
+            boolean isBlocked = subscription.blocksSending || awaitsFirstRead(provider);
             long maxAgeMs = isBlocked ? BLOCKED_WARNING_MS : WARNING_INTERVAL_COUNT * getIntervalMs();
             if (context.getMonotonicMs() - subscription.reachedEndAtMs > maxAgeMs) {
                 sink.add(

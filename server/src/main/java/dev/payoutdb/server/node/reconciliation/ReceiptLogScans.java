@@ -79,15 +79,21 @@ final class ReceiptLogScans {
         private Map<Integer, List<Receipt>> noticesByShard = new TreeMap<>();
         private ReceiptPage lastPage = ReceiptPage.getDefaultInstance();
 
+        /** The applied position at the start, or 0 if the scan may end at a page that was read before that. */
+        private long startPosition;
+
         Scan(String provider, Consumer<Optional<ReceiptPage>> onFinished) {
             this.provider = provider;
             this.onFinished = onFinished;
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
+            startPosition = isPeriodic ? 0 : state.getApplied().getPosition();
             ReceiptRead read = ReceiptRead.newBuilder()
-                    .setScan(
-                            ReceiptScan.newBuilder().setIncludeClaimedKeys(true).setPeriodic(isPeriodic))
+                    .setScan(ReceiptScan.newBuilder()
+                            .setIncludeClaimedKeys(true)
+                            .setPeriodic(isPeriodic)
+                            .setScanId(isPeriodic ? 0 : context.environment().createRandomId()))
                     .setIncludeBodies(true)
                     .setCursor(cursor.toByteString())
                     .build();
@@ -176,7 +182,12 @@ final class ReceiptLogScans {
 
         private void appendProgress(ReceiptPage page) {
             ReceiptLogProgress committed = state.getUnexplainedReceipts().getProgress(provider);
+            long bankFirstPosition = state.getConfiguration().getBankFirstPosition();
+            boolean endsFirstRead = page.getNextCursor().isEmpty()
+                    && committed.getReadAfterPosition() < bankFirstPosition
+                    && startPosition >= bankFirstPosition;
             ReceiptLogProgress progress = committed.toBuilder()
+                    .setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
                     .setHasReachedEnd(
                             committed.getHasReachedEnd() || page.getNextCursor().isEmpty())

@@ -133,6 +133,16 @@ public final class Configuration {
         return "";
     }
 
+    /** Returns the position from which the bank of the provider in force has got every batch. */
+    public long getBankFirstPosition() {
+        List<String> bank = listSameBank(getProvider());
+        return stored.getProviderTermsList().reversed().stream()
+                .takeWhile(term -> bank.contains(term.getProvider()))
+                .mapToLong(ProviderTerm::getFirstPosition)
+                .min()
+                .orElse(0);
+    }
+
     /** Returns {@code provider}, and the providers that an operator has declared to be the same bank. */
     public List<String> listSameBank(String provider) {
         return sameBankGroups.stream()

@@ -69,7 +69,10 @@ final class OutboxTransitions {
         long batchPosition = outcome.getBatchPosition();
         switch (outcome.getDisposition()) {
             case RECEIPTS_ONLY -> {}
-            case ABANDONED -> closeBatch(outcome, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
+            case ABANDONED -> {
+                countRefusal(batchPosition, stamp);
+                closeBatch(outcome, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
+            }
             case CLOSED -> closeBatch(outcome, stamp).forEach(key -> markUncertain(key, stamp));
             case OVERDUE ->
                 updateBatch(batchPosition, batch -> batch.setOverdue(true)).forEach(key -> markUncertain(key, stamp));
@@ -81,6 +84,16 @@ final class OutboxTransitions {
                 });
             case UNRECOGNIZED ->
                 throw new IllegalStateException("Unknown disposition=" + outcome.getDispositionValue());
+        }
+    }
+
+    private void countRefusal(long batchPosition, RecordStamp stamp) {
+        StoredBatch batch = state.openBatches.get(batchPosition);
+        if (batch != null && batch.hasRefusal() && state.usesRulesOfVersion4()) {
+            for (String key : batch.getBatch().getIdempotencyKeysList()) {
+                updater.updateWithoutVersion(
+                        state.getPayoutView(key), stamp, row -> row.setRefusalCount(row.getRefusalCount() + 1));
+            }
         }
     }
 

@@ -312,11 +312,18 @@ public final class ShardState implements StateView {
         return configuration;
     }
 
-    /** Returns whether the receipt log of the bank of {@code provider} has ever been read to its end. */
+    /**
+     * Returns whether the bank of {@code provider} is in force, and its receipt log has been read to its end since it came into
+     * force. Another system may have used the bank between two of its terms.
+     */
     public boolean hasReadReceiptLog(String provider) {
-        return getConfiguration().listSameBank(provider).stream()
-                .anyMatch(sameBank ->
-                        getUnexplainedReceipts().getProgress(sameBank).getHasReachedEnd());
+        List<String> bank = getConfiguration().listSameBank(provider);
+        long bankFirstPosition = getConfiguration().getBankFirstPosition();
+        return bank.contains(getConfiguration().getProvider())
+                && bank.stream()
+                        .map(getUnexplainedReceipts()::getProgress)
+                        .anyMatch(progress ->
+                                progress.getHasReachedEnd() && progress.getReadAfterPosition() >= bankFirstPosition);
     }
 
     public LedgerBook getLedgers() {
