@@ -38,6 +38,7 @@ public final class Coordinator {
     private volatile List<DeclareSite> lostSites = List.of();
 
     private final RecordReplica records;
+    private final FinalPromiseTable finalPromises = new FinalPromiseTable();
 
     /** {@code recordWriter} makes a change of {@code storedRecords} durable before it returns. */
     public Coordinator(
@@ -104,7 +105,20 @@ public final class Coordinator {
                         replySender.andThen(
                                 reply -> environment.loop().execute(() -> forwardSealIfGranted(envelope, reply))));
             case REGISTER_WITNESSES -> takeEpoch(peer, shard, request.getRegisterWitnesses(), replySender);
-            case READ_CLUSTER -> readCluster(shard, request.getReadCluster(), replySender);
+            case READ_CLUSTER -> {
+                CoordinatorReply.Builder extras = CoordinatorReply.newBuilder();
+                finalPromises
+                        .claimPromises(peer, request.getReadCluster().getWitnessIncarnation())
+                        .ifPresent(extras::setFinalPromises);
+                readCluster(
+                        shard,
+                        request.getReadCluster(),
+                        reply -> replySender.accept(extras.mergeFrom(reply).build()));
+            }
+            case KEEP_FINAL_PROMISES -> {
+                finalPromises.keepPromises(peer, request.getKeepFinalPromises());
+                replySender.accept(CoordinatorReply.getDefaultInstance());
+            }
             case DECLARE_SITE -> declareSite(peer, request.getDeclareSite(), replySender);
             case OPERATION_NOT_SET -> LOG.debug("Ignoring message={} from peer={}", envelope.getMessageCase(), peer);
         }

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.storage.disk.FileDisk;
@@ -9,6 +10,8 @@ import dev.payoutdb.storage.log.LogStore;
 
 /** A journal and the locked directory that holds it. */
 record OpenLog(FileDisk disk, LogStore store) implements AutoCloseable {
+    private static final long FILE_CHECK_INTERVAL_MS = 500;
+
     static OpenLog open(DataDirectory directory, Environment environment) {
         FileDisk disk = new FileDisk(directory.getLogPath());
         try {
@@ -18,6 +21,7 @@ record OpenLog(FileDisk disk, LogStore store) implements AutoCloseable {
                             .getProcess(environment.processName())
                             .kind()
                     == ProcessKind.WITNESS;
+            scheduleFileCheck(disk, environment.loop());
             return new OpenLog(
                     disk,
                     isWitness
@@ -27,6 +31,13 @@ record OpenLog(FileDisk disk, LogStore store) implements AutoCloseable {
             disk.close();
             throw e;
         }
+    }
+
+    /** A deleted segment stops the process, whose next start then finds the loss and repairs it. */
+    private static void scheduleFileCheck(FileDisk disk, EventLoop loop) {
+        loop.schedule(
+                FILE_CHECK_INTERVAL_MS,
+                () -> loop.executeBlocking(disk::verifyOpenFiles, () -> scheduleFileCheck(disk, loop)));
     }
 
     @Override

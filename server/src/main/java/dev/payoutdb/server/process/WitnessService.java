@@ -3,6 +3,8 @@ package dev.payoutdb.server.process;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.witness.Witness;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Witness} on its journal. */
 final class WitnessService implements Service {
@@ -35,6 +37,9 @@ final class WitnessService implements Service {
 
     @Override
     public void stop() {
+        CompletableFuture<@Nullable Void> prepared = new CompletableFuture<>();
+        runtime.run(() -> witness.prepareStop(() -> prepared.complete(null)));
+        prepared.join();
         runtime.stop(() -> {});
         runtime.run(log::close);
     }

@@ -182,6 +182,7 @@ public final class MessagePolicy {
         return switch (request.getOperationCase()) {
             case TAKE_EPOCH, REGISTER_WITNESSES -> Party.SHARD_NODE.includes(sender, shard);
             case DECLARE_SITE -> Party.ROUTER.includes(sender, shard);
+            case KEEP_FINAL_PROMISES -> Party.WITNESS.includes(sender, shard);
             case READ_CLUSTER -> true;
             case OPERATION_NOT_SET -> false;
         };

@@ -6,11 +6,14 @@ import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.FinalPromises;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.PromiseQuery;
 import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -28,11 +31,12 @@ import java.util.function.IntFunction;
 /**
  * Collects the epochs that a starting witness may have promised and forgotten: the coordinator's, read through a
  * quorum write, and those of both other witnesses. It does without one witness only if the coordinator quorum cannot
- * have rolled back together with this witness, or an operator has declared the missing witness's site lost.
+ * have rolled back together with this witness, or has its final promises, or an operator has declared the missing witness's site lost.
  */
 final class EpochAdoption {
     private static final long RETRY_INTERVAL_MS = 250;
     private static final long REPLY_TIMEOUT_MS = 5_000;
+    private static final long REPORT_DELAY_MS = 3_000;
     private static final int COORDINATOR_QUORUM = 2;
 
     /** The promises of each source, and the shards of which another witness has received a record. */
@@ -40,6 +44,8 @@ final class EpochAdoption {
 
     private final Environment environment;
     private final Scope scope;
+    private final long storeId;
+    private final long incarnation;
     private final Set<Integer> unusedShards;
     private final IntFunction<History> historyByShard;
     private final Consumer<Findings> onComplete;
@@ -50,9 +56,13 @@ final class EpochAdoption {
     EpochAdoption(
             Environment environment,
             Scope scope,
+            long storeId,
+            long incarnation,
             Set<Integer> unusedShards,
             IntFunction<History> historyByShard,
             Consumer<Findings> onComplete) {
+        this.storeId = storeId;
+        this.incarnation = incarnation;
         this.historyByShard = historyByShard;
         this.unusedShards = unusedShards;
         this.environment = environment;
@@ -62,6 +72,25 @@ final class EpochAdoption {
 
     void start() {
         scope.repeat(RETRY_INTERVAL_MS, this::sendQueries);
+        scope.schedule(
+                REPORT_DELAY_MS,
+                () -> scope.onClose(environment.conditions().addSource(this::reportConditions)::cancel));
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        List<ProcessSpec> missing = getMissingWitnesses();
+        if (!coordinatorReplies.isEmpty() && missing.size() == 1 && !canOmit(missing.getFirst())) {
+            sink.add(
+                    "witness_awaits_peer",
+                    Severity.CRITICAL,
+                    environment.processName(),
+                    "It does not serve until %s answers. A coordinator has restarted too, so only that witness may know the newest epoch."
+                            .formatted(missing.getFirst().name()),
+                    "Start %s, and the coordinator of its site. If that site is down, and not merely cut off, declare it lost until it returns: payoutdb site declare-lost %s"
+                            .formatted(
+                                    missing.getFirst().name(),
+                                    missing.getFirst().site()));
+        }
     }
 
     private void sendQueries() {
@@ -73,8 +102,10 @@ final class EpochAdoption {
                     reply -> witnessReplies.put(witness.name(), removeForeignPromises(reply.getPromiseReply())));
         }
         CoordinatorRequest read = CoordinatorRequest.newBuilder()
-                .setReadCluster(
-                        ReadCluster.newBuilder().setThroughQuorumWrite(true).setAllShards(true))
+                .setReadCluster(ReadCluster.newBuilder()
+                        .setThroughQuorumWrite(true)
+                        .setAllShards(true)
+                        .setWitnessIncarnation(incarnation))
                 .build();
         for (ProcessSpec coordinator : environment.getTopology().getProcesses(ProcessKind.COORDINATOR)) {
             sendQuery(
@@ -120,6 +151,8 @@ final class EpochAdoption {
         coordinatorReplies
                 .values()
                 .forEach(reply -> sources.add(Maps.transformValues(reply.getShardsMap(), ShardRecord::getGrant)));
+        listFinalPromises()
+                .forEach(reply -> sources.add(removeForeignPromises(reply).getPromisesMap()));
         Set<Integer> shardsWithRecords = new TreeSet<>();
         witnessReplies.values().forEach(reply -> shardsWithRecords.addAll(reply.getShardsWithRecordsList()));
         if (!missing.isEmpty() && sources.stream().anyMatch(this::hasEpochOfUnusedShard)) {
@@ -138,8 +171,17 @@ final class EpochAdoption {
                         > 0);
     }
 
-    private boolean canOmit(ProcessSpec witness) {
+    private List<PromiseReply> listFinalPromises() {
         return coordinatorReplies.values().stream()
+                .map(CoordinatorReply::getFinalPromises)
+                .filter(promises -> promises.getStoreId() == storeId)
+                .map(FinalPromises::getPromises)
+                .toList();
+    }
+
+    private boolean canOmit(ProcessSpec witness) {
+        return listFinalPromises().size() >= COORDINATOR_QUORUM
+                || coordinatorReplies.values().stream()
                                 .filter(CoordinatorReply::getContinuous)
                                 .count()
                         >= COORDINATOR_QUORUM

@@ -1,15 +1,20 @@
 package dev.payoutdb.server.witness;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.FinalPromises;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.AgreedFields;
@@ -19,6 +24,7 @@ import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.Gauge;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +39,7 @@ import java.util.TreeSet;
  */
 public final class Witness {
     private static final long MAINTENANCE_INTERVAL_MS = 250;
+    private static final long STOP_TIMEOUT_MS = 500;
 
     private final Environment environment;
     private final LogStore store;
@@ -88,10 +95,52 @@ public final class Witness {
         new EpochAdoption(
                         environment,
                         new Scope(environment.loop(), messenger),
+                        getStoreId(),
+                        incarnation,
                         unusedShards,
                         this::getHistory,
                         this::adoptEpochs)
                 .start();
+    }
+
+    /**
+     * Stops serving, leaves its promises with the coordinators, and then runs {@code onReady}. The next incarnation can then
+     * start while another witness is down, whatever its disk holds.
+     */
+    public void prepareStop(Runnable onReady) {
+        if (!serving) {
+            onReady.run();
+            return;
+        }
+        serving = false;
+        CoordinatorRequest request = CoordinatorRequest.newBuilder()
+                .setKeepFinalPromises(FinalPromises.newBuilder()
+                        .setStoreId(getStoreId())
+                        .setIncarnation(incarnation)
+                        .setPromises(getPromises()))
+                .build();
+        Scope scope = new Scope(environment.loop(), messenger);
+        List<ProcessSpec> coordinators = environment.getTopology().getProcesses(ProcessKind.COORDINATOR);
+        Set<ProcessSpec> awaited = new HashSet<>(coordinators);
+        for (ProcessSpec coordinator : coordinators) {
+            Runnable onFinished = () -> {
+                awaited.remove(coordinator);
+                if (awaited.isEmpty()) {
+                    onReady.run();
+                }
+            };
+            scope.request(
+                    coordinator.name(),
+                    Envelope.newBuilder().setCoordinatorRequest(request),
+                    STOP_TIMEOUT_MS,
+                    _ -> onFinished.run(),
+                    onFinished);
+        }
+    }
+
+    /** Each shard stores an ID, and that of the first stands for the whole store. */
+    private long getStoreId() {
+        return requireNonNull(shards.get(0)).getStoreId();
     }
 
     /** Returns whether the witness has adopted the current epochs, and so takes part in commits and seals. */

@@ -75,6 +75,10 @@ final class WitnessShard {
         }
     }
 
+    long getStoreId() {
+        return storage.getMetadata().getStoreId();
+    }
+
     private WitnessMembership getMembership() {
         return storage.getMetadata().getMembership();
     }
@@ -143,7 +147,7 @@ final class WitnessShard {
     WitnessStatus getStatus() {
         return liveness.createStatus()
                 .setIncarnation(incarnation)
-                .setStoreId(storage.getMetadata().getStoreId())
+                .setStoreId(getStoreId())
                 .setMembership(getMembership())
                 .setPromise(getPromise())
                 .setReadmitted(isReadmitted())
@@ -177,7 +181,7 @@ final class WitnessShard {
         WitnessAppendReply.Builder reply = WitnessAppendReply.newBuilder()
                 .setEpoch(append.getGrant().getEpoch())
                 .setIncarnation(incarnation)
-                .setStoreId(storage.getMetadata().getStoreId())
+                .setStoreId(getStoreId())
                 .setRound(append.getRound())
                 .setSpace(capacity.computeSpace())
                 .setUsedCapacityPercent(capacity.computeUsedPercent());

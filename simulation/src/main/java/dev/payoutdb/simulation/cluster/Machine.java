@@ -390,6 +390,7 @@ public final class Machine {
             }
             case WITNESS -> {
                 witness = new Witness(environment, openObservedJournal());
+                stopAction = witness::prepareStop;
                 witness.start();
             }
             case GATEWAY -> {

@@ -279,6 +279,46 @@ class WitnessQuorumTest extends EvidenceOnlyScenario {
                 .allMatch(page -> page.envelope().getChunkPage().getChunksCount() == 0);
     }
 
+    @SeededTest
+    void leavesNoRecoveredBodyInTheGapOfASwitchover(long seed) {
+        start(seed);
+        String key = leaveLastBodyOnIsolatedEastWitness();
+        PacketFilter offers = findBodyDuringDrain();
+
+        awaitPromotionAfter(offers::remove);
+
+        assertThat(getNewestLedger().getKeys()).isEmpty();
+        network.removeAllFilters();
+        awaitGapStatus(key, GapStatus.RECOVERED);
+    }
+
+    @SeededTest
+    void commitsABodyThatWasFoundDuringASwitchoverThatExpires(long seed) {
+        start(seed);
+        String key = leaveLastBodyOnIsolatedEastWitness();
+        long epoch = getModel().getEpoch();
+
+        findBodyDuringDrain();
+
+        awaitGapStatus(key, GapStatus.RECOVERED);
+        assertThat(getModel().getEpoch()).isEqualTo(epoch);
+    }
+
+    /** Returns the filter that holds the offers. Replication is stalled after the drain has begun. */
+    private PacketFilter findBodyDuringDrain() {
+        network.removeAllFilters();
+        PacketFilter pages = network.holdPackets(matchFrom(getWitness(Site.EAST), MessageCase.CHUNK_PAGE));
+        awaitMatch(pages);
+        PacketFilter offers = network.holdPackets(matchTo(westReplica, MessageCase.SWITCHOVER_OFFER));
+        operator.switchOver(0, westReplica.getName());
+        awaitMatch(offers);
+        cluster.runFor(200);
+        stallReplication();
+        pages.remove();
+        cluster.runFor(500);
+        return offers;
+    }
+
     /** Leaves an unresolved entry whose only body is on the east witness, which ends before the base of every node. */
     private String leaveLastBodyOnIsolatedEastWitness() {
         setBankConnected(false);

@@ -156,6 +156,21 @@ class WitnessReplacementTest extends Scenario {
         updateFiles();
     }
 
+    @SeededTest
+    void usesARenamedWitnessWithoutASwitchover(long seed) {
+        start(seed);
+        getWitness(Site.CENTRAL).destroy();
+        replaceWitness(Site.CENTRAL, Replacement.NEW_NAME, List.of()).start();
+        awaitReadmission();
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        cutRegions();
+        String key = writeInEast();
+
+        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::crash));
+
+        assertThat(getNewestLedger().getKeys()).contains(key);
+    }
+
     private List<Machine> getWestNodes() {
         return List.of(standby, westReplica);
     }

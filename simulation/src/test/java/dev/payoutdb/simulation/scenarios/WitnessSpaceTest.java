@@ -177,6 +177,32 @@ class WitnessSpaceTest extends Scenario {
                 .allMatch(append -> append.envelope().getWitnessAppend().getChunksCount() == 0);
     }
 
+    @SeededTest
+    void freesFullWitnessesOnceTheSiteOfALaggingStandbyIsDeclaredLost(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 200_000));
+        network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+        writeUntilRefused();
+
+        operator.declareSite(Site.WEST, true);
+
+        cluster.runFor(OBSERVATION_MS);
+        writePayout();
+    }
+
+    @SeededTest
+    void freesFullWitnessesWhenOnlyTheStandbyOfItsRegionIsStalled(long seed) {
+        start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 200_000));
+        network.dropPackets(packet -> packet.isReplication() && packet.involves(standby.getName()));
+        writeUntilRefused();
+
+        cluster.runFor(TIMEOUT_MS + OBSERVATION_MS);
+
+        writePayout();
+        assertThat(firstPrimary.getNode().getStatus().getPrimaryStatus().getStandby())
+                .isEqualTo(westReplica.getName());
+    }
+
     private void startWithSmallDisks(long seed) {
         start(seed, createEagerTrimming().set(Setting.LOG_SEGMENT_BYTES, 8_192).set(Setting.PAGE_BYTES, 8_192));
         cluster.getMachines(ProcessKind.WITNESS)
@@ -197,7 +223,7 @@ class WitnessSpaceTest extends Scenario {
                     .toList();
             keys.addAll(acknowledged);
             if (acknowledged.size() < requests.size()) {
-                assertThat(keys).hasSizeGreaterThan(500);
+                assertThat(keys).hasSizeGreaterThan(200);
                 return keys;
             }
         }

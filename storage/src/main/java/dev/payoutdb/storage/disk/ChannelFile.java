@@ -6,7 +6,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.function.Consumer;
 
 /** A file of a {@link FileDisk}. */
 final class ChannelFile implements DiskFile {
@@ -15,10 +19,34 @@ final class ChannelFile implements DiskFile {
 
     private final Path path;
     private final FileChannel channel;
+    private final Object fileKey;
+    private final Consumer<ChannelFile> onClosed;
 
-    ChannelFile(Path path, FileChannel channel) {
+    ChannelFile(Path path, FileChannel channel, Consumer<ChannelFile> onClosed) throws IOException {
         this.path = path;
         this.channel = channel;
+        this.onClosed = onClosed;
+        fileKey = readFileKey();
+    }
+
+    /** Returns the device and the inode that the path has now. */
+    private Object readFileKey() throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    }
+
+    /** Throws if the open file is no longer at its path. It would go on accepting fsyncs that no restart finds. */
+    void verifyPath() {
+        try {
+            if (!readFileKey().equals(fileKey)) {
+                throw new FileSystemException(path.toString(), null, "Another file has this path");
+            }
+        } catch (IOException e) {
+            // The owner closes a file before it deletes it.
+            if (channel.isOpen()) {
+                throw new UncheckedIOException(
+                        "file=%s was deleted, moved or replaced while the process ran".formatted(path), e);
+            }
+        }
     }
 
     @Override
@@ -76,10 +104,12 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw wrapFailure("fdatasync", e);
         }
+        verifyPath();
     }
 
     @Override
     public void close() {
+        onClosed.accept(this);
         try {
             channel.close();
         } catch (IOException e) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A directory that only its owner can read and that one process at a time can open. */
@@ -30,6 +31,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private final Path directory;
     private final FileChannel lockChannel;
+    private final Set<ChannelFile> openFiles = ConcurrentHashMap.newKeySet();
 
     /** Creates {@code directory} if necessary, and locks it until {@link #close} or the end of the process. */
     public FileDisk(Path directory) {
@@ -68,10 +70,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     public DiskFile openFile(String name) {
         Path path = resolveName(name);
         try {
-            return new ChannelFile(path, openChannel(path));
+            ChannelFile file = new ChannelFile(path, openChannel(path), openFiles::remove);
+            openFiles.add(file);
+            return file;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open file=" + path, e);
         }
+    }
+
+    /** Throws if an open file was deleted, moved or replaced. An fsync checks only its own file. */
+    public void verifyOpenFiles() {
+        openFiles.forEach(ChannelFile::verifyPath);
     }
 
     @Override

@@ -43,6 +43,24 @@ class FileDiskTest {
     }
 
     @Test
+    void failsOnceAnOpenFileIsDeletedOrReplaced() throws IOException {
+        try (FileDisk disk = new FileDisk(root)) {
+            try (DiskFile file = disk.openFile("segment")) {
+                file.sync();
+                disk.verifyOpenFiles();
+
+                Files.delete(root.resolve("segment"));
+                assertThatThrownBy(file::sync).hasMessageContaining("was deleted");
+                assertThatThrownBy(disk::verifyOpenFiles).hasMessageContaining("was deleted");
+
+                Files.createFile(root.resolve("segment"));
+                assertThatThrownBy(file::sync).hasMessageContaining("replaced");
+            }
+            disk.verifyOpenFiles();
+        }
+    }
+
+    @Test
     void lockExcludesOtherProcessEvenAfterRefusedOpenInThisOne() throws Exception {
         try (FileDisk _ = new FileDisk(root)) {
             assertThatThrownBy(() -> new FileDisk(root)).hasMessageContaining("locked");

@@ -15,7 +15,9 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
@@ -46,6 +48,11 @@ public final class CommitLog implements StateListener {
     private final BodyList.Builder openBodies = BodyList.newBuilder();
     private final PriorityQueue<Waiter> positionWaiters = new PriorityQueue<>(WAITER_ORDER);
     private final PriorityQueue<Waiter> roundWaiters = new PriorityQueue<>(WAITER_ORDER);
+
+    /** The chunks from the first one with a body that was appended during a switchover's drain. */
+    private final List<LogChunk> heldChunks = new ArrayList<>();
+
+    private boolean draining;
     private int openBytes;
     private int openChangedPayoutCount;
     private long endPosition;
@@ -153,9 +160,25 @@ public final class CommitLog implements StateListener {
 
     /** Appends a payout or recovered-body record, and returns its position. */
     public long append(LogRecord.Builder record, ByteString body) {
+        if (draining && openBodies.getBodiesCount() == 0) {
+            // The earlier records may still commit.
+            closeChunk();
+        }
         openBodies.addBodies(body);
         openBytes += body.size();
         return append(record);
+    }
+
+    /**
+     * During a drain, no further body is committed, nor any record after one. The switchover's target could copy it without
+     * the body, and would then have a ledger entry.
+     */
+    public void setDraining(boolean draining) {
+        closeChunk();
+        this.draining = draining;
+        heldChunks.forEach(quorum::appendChunk);
+        heldChunks.clear();
+        flushNow();
     }
 
     /** Runs {@code callback} once {@code position} is committed and applied, at once if it already is. */
@@ -254,7 +277,7 @@ public final class CommitLog implements StateListener {
         if (recordCount == 0) {
             return;
         }
-        quorum.appendChunk(LogChunk.newBuilder()
+        LogChunk chunk = LogChunk.newBuilder()
                 .setEpoch(epoch)
                 .setFirstPosition(endPosition - recordCount + 1)
                 .setRecordCount(recordCount)
@@ -262,7 +285,12 @@ public final class CommitLog implements StateListener {
                 .setTimestampMs(Math.max(1, context.getWallClockMs()))
                 .setEvidence(openRecords.build().toByteString())
                 .setBodies(openBodies.build().toByteString())
-                .build());
+                .build();
+        if (draining && (!heldChunks.isEmpty() || !chunk.getBodies().isEmpty())) {
+            heldChunks.add(chunk);
+        } else {
+            quorum.appendChunk(chunk);
+        }
         openRecords.clear();
         openBodies.clear();
         openBytes = 0;

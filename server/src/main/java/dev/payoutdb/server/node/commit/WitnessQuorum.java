@@ -54,7 +54,7 @@ public final class WitnessQuorum {
     private final WitnessRegistration registration;
     private final List<WitnessLink> links = new ArrayList<>();
     private final Map<WitnessLink, WitnessRefill> refills = new HashMap<>();
-    private final @Nullable WitnessLink bodyLink;
+    private @Nullable WitnessLink bodyLink;
     private final long epochStartPosition;
 
     /** The first positions of the uncommitted evidence-only chunks whose bodies no witness has acknowledged. */
@@ -115,15 +115,46 @@ public final class WitnessQuorum {
             if (status != null) {
                 link.observeProcess(status.getStoreId(), status.getIncarnation());
             }
-            refills.put(
-                    link,
-                    new WitnessRefill(
-                            context, scope, leadership.shardRecord(), retention, link, () -> createAppend(link)));
+            addRefill(link);
         }
+        selectBodyLink();
+    }
+
+    private void addRefill(WitnessLink link) {
+        refills.put(
+                link,
+                new WitnessRefill(context, scope, leadership.shardRecord(), retention, link, () -> createAppend(link)));
+    }
+
+    private void selectBodyLink() {
         bodyLink = links.stream()
                 .filter(link -> context.isInOwnSite(link.getName()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Moves the link of a witness that has left the topology to its successor, which is then refilled like any empty one. */
+    private void replaceRenamedLinks() {
+        List<String> witnesses = context.getWitnesses(leadership.shardRecord().getWitnessGroup());
+        Deque<String> addedNames = new ArrayDeque<>(witnesses);
+        links.forEach(link -> addedNames.remove(link.getName()));
+        for (int index = 0; index < links.size() && !addedNames.isEmpty(); index++) {
+            WitnessLink removed = links.get(index);
+            if (!witnesses.contains(removed.getName())) {
+                WitnessLink added = new WitnessLink(
+                        context,
+                        registration,
+                        addedNames.remove(),
+                        removed.getMember(),
+                        context.getLog().getEnd().getPosition());
+                LOG.info("Replacing witness={} with witness={}", removed.getName(), added.getName());
+                context.environment().network().keepConnected(added.getName());
+                links.set(index, added);
+                refills.remove(removed);
+                addRefill(added);
+                selectBodyLink();
+            }
+        }
     }
 
     /** A witness under a new name takes over the entry of a name that is gone, which stays registered until it answers. */
@@ -341,6 +372,7 @@ public final class WitnessQuorum {
 
     /** A heartbeat passes through the whole commit path, so a stuck disk or a one-way partition counts as silence. */
     private void sendHeartbeat() {
+        replaceRenamedLinks();
         long nowMs = context.getMonotonicMs();
         if (bodyLink == null || bodyLink.getMatchedPosition() >= committedAtLastHeartbeat) {
             bodyLinkCurrentAtMs = nowMs;

@@ -43,7 +43,7 @@ public final class ConfigurationUpdater {
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
-    private final List<String> witnesses;
+    private final String witnessGroup;
     private final long forcedEpoch;
     private final Map<String, ConfigurationReport> gatewayReports = new TreeMap<>();
     private Runnable onFirstConfiguration = () -> {};
@@ -56,7 +56,7 @@ public final class ConfigurationUpdater {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
-        witnesses = context.getWitnesses(shardRecord.getWitnessGroup());
+        witnessGroup = shardRecord.getWitnessGroup();
         forcedEpoch = shardRecord.getForcedEpoch();
     }
 
@@ -90,7 +90,7 @@ public final class ConfigurationUpdater {
         scope.schedule(getConfiguration().isEmpty() ? FIRST_POLL_INTERVAL_MS : POLL_INTERVAL_MS, this::pollFiles);
         long pollNumber = ++pollCount;
         Map<String, ConfigurationReport> witnessReports = new TreeMap<>();
-        for (String witness : witnesses) {
+        for (String witness : context.getWitnesses(witnessGroup)) {
             requestReport(
                     witness,
                     report -> {

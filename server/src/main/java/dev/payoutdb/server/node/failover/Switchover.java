@@ -185,7 +185,7 @@ public final class Switchover {
                     ready.getPosition(),
                     commitLog.getEndPosition());
             outbox.setDraining(true);
-            commitLog.flushNow();
+            commitLog.setDraining(true);
             // The target read its clock before now, so its deadline passes before writes resume.
             offer.setEndPosition(commitLog.getEndPosition())
                     .setIncarnation(ready.getIncarnation())
@@ -220,6 +220,7 @@ public final class Switchover {
             if (isDraining()) {
                 expiredOfferCount++;
                 LOG.warn("Resuming writes: {}", message);
+                commitLog.setDraining(false);
             }
             scope.close();
             attempt = null;

@@ -28,6 +28,12 @@ public final class FollowerTracker {
     private static final long ANNOUNCE_INTERVAL_MS = 500;
     private static final long SITE_POLL_INTERVAL_MS = 3_000;
 
+    /** A standby that stays this long behind another node of its site gives way, because the witnesses trim by its position. */
+    private static final long MAX_TIME_BEHIND_PEER_MS = 30_000;
+
+    /** The position that the most advanced follower of a site had at {@code observedAtMs}. */
+    private record SitePosition(long position, long observedAtMs) {}
+
     private record Progress(FollowerReport report, long receivedAtMs) {}
 
     private final ShardContext context;
@@ -36,6 +42,9 @@ public final class FollowerTracker {
     private final LongSupplier completedHeartbeat;
     private final QuarantineTimer quarantine;
     private final Map<String, Progress> followers = new HashMap<>();
+    /** For each follower, the oldest observation that it may not have reached yet. */
+    private final Map<String, SitePosition> targetPositions = new HashMap<>();
+
     private final long startedAtMs;
     private Set<String> lostSites = Set.of();
     private long replicatedPosition;
@@ -62,8 +71,28 @@ public final class FollowerTracker {
 
     public void receive(String follower, FollowerReport report) {
         followers.put(follower, new Progress(report, context.getMonotonicMs()));
+        updateTargetPosition(follower);
         updatePositions();
         sendAnnouncement(follower);
+    }
+
+    private void updateTargetPosition(String follower) {
+        long sitePosition = context.getPeerNodes().stream()
+                .filter(node -> isReachable(node) && context.getSite(node).equals(context.getSite(follower)))
+                .mapToLong(this::getDurablePosition)
+                .max()
+                .orElse(0);
+        targetPositions.merge(
+                follower,
+                new SitePosition(sitePosition, context.getMonotonicMs()),
+                (old, latest) -> getDurablePosition(follower) >= old.position() ? latest : old);
+    }
+
+    private boolean isBehindPeer(String follower) {
+        SitePosition target = targetPositions.get(follower);
+        return target != null
+                && getDurablePosition(follower) < target.position()
+                && context.getMonotonicMs() - target.observedAtMs() > MAX_TIME_BEHIND_PEER_MS;
     }
 
     private void sendAnnouncement(String follower) {
@@ -144,6 +173,7 @@ public final class FollowerTracker {
                 .min(Comparator.comparing((String node) -> quarantine.isQuarantined(node)
                                 && !getReport(node).getEligible())
                         .thenComparing(context::isInOwnSite)
+                        .thenComparing(this::isBehindPeer)
                         .thenComparing(quarantine::isQuarantined))
                 .orElse(successors.isEmpty() ? "" : successors.getFirst());
     }
@@ -157,7 +187,7 @@ public final class FollowerTracker {
         return progress == null ? FollowerReport.getDefaultInstance() : progress.report();
     }
 
-    /** Returns the position that a node in each region, and the standby while it answers, has fsynced. */
+    /** Returns the position that a node in each region, and the standby while it answers, has fsynced. Lost sites do not count. */
     public long getReplicatedPosition() {
         return replicatedPosition;
     }
@@ -170,7 +200,7 @@ public final class FollowerTracker {
     private void updatePositions() {
         replicatedPosition = Math.max(replicatedPosition, computeReplicatedPosition());
         slowestPosition = context.getPeerNodes().stream()
-                .filter(node -> isNew() || isReachable(node))
+                .filter(node -> (isNew() || isReachable(node)) && !isDeclaredLost(context.getSite(node)))
                 .mapToLong(this::getDurablePosition)
                 .reduce(replicatedPosition, Math::min);
     }
@@ -196,7 +226,9 @@ public final class FollowerTracker {
                 .min()
                 .orElse(0);
         String standby = getStandby();
-        return isReachable(standby) ? Math.min(position, getDurablePosition(standby)) : position;
+        return isReachable(standby) && !isDeclaredLost(context.getSite(standby))
+                ? Math.min(position, getDurablePosition(standby))
+                : position;
     }
 
     private long getDurablePosition(String node) {
