@@ -58,7 +58,7 @@ final class ReplyReader {
                     null,
                     null);
         }
-        return new Transport.Reply<>(null, problem, isAuthentic ? readRetryAfter(response) : Duration.ZERO);
+        return new Transport.Reply<>(null, problem, readRetryAfter(response));
     }
 
     @SuppressWarnings("TypeParameterUnusedInFormals") // JavaType, unlike Class, has no type parameter.

@@ -178,15 +178,17 @@ final class RequestExecutor implements AutoCloseable {
                     null);
         } else if (problem.status() == 413 && items.size() > 1) {
             int middle = items.size() / 2;
-            List<Result> results = new ArrayList<>(requireNonNull(
-                    sendItems(items.subList(0, middle), requestFactory, tokens).value()));
-            results.addAll(requireNonNull(sendItems(items.subList(middle, items.size()), requestFactory, tokens)
-                    .value()));
+            Transport.Reply<List<Result>> first = sendItems(items.subList(0, middle), requestFactory, tokens);
+            Transport.Reply<List<Result>> second =
+                    sendItems(items.subList(middle, items.size()), requestFactory, tokens);
+            List<Result> results = new ArrayList<>(requireNonNull(first.value()));
+            results.addAll(requireNonNull(second.value()));
             ApiRequest.Kind kind = requestFactory.apply(items).kind();
             Problem refusal = problem;
             results.replaceAll(result ->
                     result.error() == null ? result : new Result(null, mergeOutcome(kind, refusal, result.error())));
-            return new Transport.Reply<>(results, null, Duration.ZERO);
+            return new Transport.Reply<>(
+                    results, null, Collections.max(List.of(first.retryAfter(), second.retryAfter())));
         }
         return new Transport.Reply<>(
                 Collections.nCopies(items.size(), new Result(null, problem)), null, reply.retryAfter());

@@ -131,6 +131,24 @@ class PayoutdbClientTest {
     }
 
     @Test
+    void makesNoRetryBeforeAProxysRetryAfter() {
+        retryAfterSeconds = 61;
+        replies.add(new Reply(429, "Slow down", "", false));
+        submitExpectingFailure();
+        assertThat(bodies).hasSize(1);
+    }
+
+    @Test
+    void makesNoRetryBeforeTheRetryAfterOfAHalfBatch() {
+        retryAfterSeconds = 61;
+        replies.add(new Reply(413, formatProblem(413, "request_too_large", "not_committed"), ""));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            client.openSession().submitPayouts(List.of(createRequest("first"), createRequest("second")));
+        }
+        assertThat(bodies).hasSize(3);
+    }
+
+    @Test
     void retriesOnlyFailedItemsAndKeepsTheirOutcomes() {
         replies.add(new Reply(
                 200,

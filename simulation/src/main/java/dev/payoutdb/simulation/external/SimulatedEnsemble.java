@@ -31,6 +31,7 @@ public final class SimulatedEnsemble {
     private final SimulatedNetwork network;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private long lastTransactionId;
+    private long writeDelayMs;
 
     /** The immutable contents of a member's disk. */
     public record State(long transactionId, CoordinatorReply data) {}
@@ -57,6 +58,11 @@ public final class SimulatedEnsemble {
 
     public void setState(String name, @Nullable State state) {
         getMember(name).state = state;
+    }
+
+    /** Delays every quorum write, as slow disks do. */
+    public void setWriteDelayMs(long delayMs) {
+        writeDelayMs = delayMs;
     }
 
     public boolean isContinuous(String name) {
@@ -165,7 +171,7 @@ public final class SimulatedEnsemble {
 
         /** Stores the change on this member and one other. The third learns of it later. */
         private void writeQuorum(Consumer<CoordinatorReply.Builder> change, Consumer<CoordinatorReply> onCommitted) {
-            loop.schedule(world.random().nextLong(MAX_ONE_WAY_MS), () -> {
+            loop.schedule(writeDelayMs + world.random().nextLong(MAX_ONE_WAY_MS), () -> {
                 List<Member> quorum = findQuorum(member);
                 if (quorum.isEmpty()) {
                     return;

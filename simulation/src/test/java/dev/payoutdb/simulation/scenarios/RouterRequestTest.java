@@ -13,7 +13,9 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.ReadOptions;
+import dev.payoutdb.server.router.Response;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -25,6 +27,8 @@ import dev.payoutdb.simulation.workload.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a request gets when its router resends it, relays it, or meets a switchover. */
 class RouterRequestTest extends Scenario {
@@ -94,6 +98,25 @@ class RouterRequestTest extends Scenario {
 
         assertThat(Results.findValue(response.results().getFirst())).isPresent();
         assertRefused(tryRead(session, key, ZERO_BUDGET));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A token names its cluster only by the typed cluster_id",
+            withExceptions = AssertionError.class)
+    void refusesTheTokenOfAnEarlierClusterWithTheSameId() {
+        start(2);
+        Session rehearsal = createSession();
+        String key = write(rehearsal, createRequest());
+        start(3);
+        writePayouts(10);
+        Machine router = getMachine("router-west");
+        ReadOptions options = new ReadOptions(rehearsal.getToken(), NO_BUDGET);
+
+        Response<StoredPayout> response = awaitResult(onResponse ->
+                router.getLoop().runTask(() -> router.getRouter().readPayout(key, null, options, onResponse)));
+
+        assertError(response.result(), ErrorCode.INVALID_TOKEN);
     }
 
     private void cutRegionsApart() {

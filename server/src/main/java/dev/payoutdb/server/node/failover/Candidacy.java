@@ -53,6 +53,7 @@ public final class Candidacy {
      * @param offeredEpoch in a switchover, the epoch whose primary offered its role
      * @param epochStart the epoch start, so far without its replay position
      * @param survey the latest statuses of the witnesses, by name
+     * @param grantTimeout shared by this node's candidacies
      */
     public record Inputs(
             ShardRecord shardRecord,
@@ -60,7 +61,8 @@ public final class Candidacy {
             long oldForcedEpoch,
             long offeredEpoch,
             EpochStart epochStart,
-            Map<String, WitnessStatus> survey) {}
+            Map<String, WitnessStatus> survey,
+            GrantTimeout grantTimeout) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -113,9 +115,15 @@ public final class Candidacy {
     }
 
     private void resendRequests() {
-        if (context.getMonotonicMs() - lastProgressAtMs > Recovery.STALL_TIMEOUT_MS) {
-            failCandidacy("no progress for " + Recovery.STALL_TIMEOUT_MS + " ms");
-        } else if (recovery.hasReached(Phase.SEALING)) {
+        boolean hasGrant = recovery.hasReached(Phase.SEALING);
+        long timeoutMs =
+                hasGrant ? Recovery.STALL_TIMEOUT_MS : inputs.grantTimeout().getTimeoutMs();
+        if (context.getMonotonicMs() - lastProgressAtMs > timeoutMs) {
+            if (!hasGrant) {
+                inputs.grantTimeout().recordExpiry();
+            }
+            failCandidacy("no progress for " + timeoutMs + " ms");
+        } else if (hasGrant) {
             sendSeals();
         } else {
             takeEpoch();
@@ -149,7 +157,7 @@ public final class Candidacy {
             scope.request(
                     coordinator,
                     context.createMessage().setCoordinatorRequest(request),
-                    Recovery.STALL_TIMEOUT_MS,
+                    inputs.grantTimeout().getTimeoutMs(),
                     reply -> receiveGrant(reply.getCoordinatorReply()
                             .getShardsOrDefault(context.shard(), ShardRecord.getDefaultInstance())
                             .getGrant()),
@@ -169,6 +177,7 @@ public final class Candidacy {
             return;
         }
         recovery.transitionTo(Phase.SEALING);
+        inputs.grantTimeout().recordGrant();
         epochStart.getTimelineBuilder().setEpochTakenAtMs(context.getWallClockMs());
         recordProgress();
         sendSeals();

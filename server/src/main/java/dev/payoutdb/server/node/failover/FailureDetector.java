@@ -75,6 +75,7 @@ public final class FailureDetector {
     private final CatchUp catchUp;
     private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
+    private final GrantTimeout grantTimeout = new GrantTimeout();
 
     private @Nullable PromotionPlan requestedPlan;
     private long requestDeadlineMs;
@@ -158,12 +159,16 @@ public final class FailureDetector {
         if (!wasPrepared) {
             survey.poll();
         }
+        boolean areCoordinatorsWritable = survey.probeQuorumWrite();
         List<WitnessStatus> statuses = survey.getStatuses();
         if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
         if (survey.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
+        }
+        if (survey.hasCurrentRecord() && !areCoordinatorsWritable) {
+            return Optional.of("the coordinators do not complete a write in time");
         }
         return survey.hasCurrentRecord()
                 ? preconditions.findBlocker(PromotionPlan.createAutomatic(PromotionCause.SWITCHOVER), statuses)
@@ -393,6 +398,7 @@ public final class FailureDetector {
                 survey.getForcedEpoch(),
                 plan.cause() == PromotionCause.SWITCHOVER ? requestedEpoch : 0,
                 restores.addRestore(start.build(), plan),
-                survey.getStatusesByWitness());
+                survey.getStatusesByWitness(),
+                grantTimeout);
     }
 }

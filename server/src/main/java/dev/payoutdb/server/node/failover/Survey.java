@@ -39,6 +39,8 @@ final class Survey {
     /** The highest promise that a witness had shown when a read through a quorum write began. */
     private long verifiedPromiseEpoch;
 
+    private long writeProbedAtMs = ShardContext.NEVER_MS;
+    private long writeCompletedAtMs = ShardContext.NEVER_MS;
     private long deposedEpoch;
     private long recordChangedAtMs = ShardContext.NEVER_MS;
 
@@ -54,8 +56,19 @@ final class Survey {
         context.getWitnesses(shardRecord.getWitnessGroup()).forEach(this::queryWitness);
         if (context.getMonotonicMs() - coordinatorAskedAtMs >= COORDINATOR_POLL_INTERVAL_MS) {
             coordinatorAskedAtMs = context.getMonotonicMs();
-            pollCoordinators();
+            // A local read is tried first, because a quorum write crosses the sites twice.
+            pollCoordinators(hasRecentCoordinatorAnswer()
+                    && getHighestPromise().getEpoch() > shardRecord.getGrant().getEpoch());
         }
+    }
+
+    /** Returns whether the coordinators have recently completed a write, and asks for another. A local read needs no disk. */
+    boolean probeQuorumWrite() {
+        if (context.getMonotonicMs() - writeProbedAtMs >= COORDINATOR_POLL_INTERVAL_MS) {
+            writeProbedAtMs = context.getMonotonicMs();
+            pollCoordinators(true);
+        }
+        return context.getMonotonicMs() - writeCompletedAtMs <= COORDINATOR_MAX_AGE_MS;
     }
 
     /** Times one more query to each witness so that it arrives when the witness's silence reaches {@code silenceMs}. */
@@ -106,11 +119,8 @@ final class Survey {
         poll();
     }
 
-    private void pollCoordinators() {
+    private void pollCoordinators(boolean throughQuorumWrite) {
         long promiseEpoch = getHighestPromise().getEpoch();
-        // A local read is tried first, because a quorum write crosses the sites twice.
-        boolean throughQuorumWrite = hasRecentCoordinatorAnswer()
-                && promiseEpoch > shardRecord.getGrant().getEpoch();
         CoordinatorRequest read = CoordinatorRequest.newBuilder()
                 .setReadCluster(ReadCluster.newBuilder().setThroughQuorumWrite(throughQuorumWrite))
                 .build();
@@ -123,9 +133,10 @@ final class Survey {
                         observeRecord(reply.getCoordinatorReply()
                                 .getShardsOrDefault(context.shard(), ShardRecord.getDefaultInstance()));
                         coordinatorAnsweredAtMs = context.getMonotonicMs();
-                        verifiedPromiseEpoch = throughQuorumWrite
-                                ? Math.max(verifiedPromiseEpoch, promiseEpoch)
-                                : verifiedPromiseEpoch;
+                        if (throughQuorumWrite) {
+                            verifiedPromiseEpoch = Math.max(verifiedPromiseEpoch, promiseEpoch);
+                            writeCompletedAtMs = coordinatorAnsweredAtMs;
+                        }
                         onAnswer.run();
                     },
                     () -> {});

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
@@ -63,6 +64,11 @@ final class PayoutUpdater {
             // from format version 1 at different positions, so they have different entries for its payouts.
             boolean supersedesEntries = wasOwed && !state.ledgers.isOfFormatVersion1(payout);
             state.tables.changes.recordUpdate(payout, stamp.position(), supersedesEntries);
+        } else if (before.gapStatus() == GapStatus.UNRESOLVED
+                && payout.getGapStatus() != GapStatus.UNRESOLVED
+                && state.usesRulesOfVersion4()) {
+            // A reader may hold the row without its body.
+            state.tables.changes.recordUpdate(payout, stamp.position(), false);
         }
 
         PayoutEvidence evidence = payout.getEvidence();

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.ChangeListing;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
@@ -92,6 +93,32 @@ class AdminListingsTest {
                 }
             }
         }
+    }
+
+    @Test
+    void listsARecoveredBodyAsAChange() {
+        loseRecords(() -> addPayout("key"));
+        ChangeListing.Builder cursor = ChangeListing.newBuilder()
+                .setLimit(10)
+                .setEpoch(state.getApplied().getEpoch());
+        assertThat(readChanges(cursor)).containsExactly(GapStatus.UNRESOLVED);
+
+        recoverBody("key");
+
+        assertThat(readChanges(cursor)).containsExactly(GapStatus.RECOVERED);
+    }
+
+    /** Advances {@code cursor} to the feed's end, and returns the gap status of each change. */
+    private List<GapStatus> readChanges(ChangeListing.Builder cursor) {
+        List<GapStatus> statuses = new ArrayList<>();
+        AdminReply.Builder page;
+        do {
+            page = new AdminListings(state)
+                    .list(AdminRequest.newBuilder().setListChanges(cursor).build());
+            page.getPayoutsList().forEach(payout -> statuses.add(payout.getGapStatus()));
+            cursor.setAfterIndex(page.getNextPosition());
+        } while (page.getMoreChanges());
+        return statuses;
     }
 
     @Test

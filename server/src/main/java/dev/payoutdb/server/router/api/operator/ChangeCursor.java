@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.payoutdb.server.router.api.http.Cursors;
+import dev.payoutdb.server.router.api.http.Problem;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,15 +17,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** How far a reader of the change feed has come on each of its shards. It is compact, so that 400 shards fit a URL. */
 final class ChangeCursor {
     /** The last change that was read, and the epoch in which it was read. */
     record Entry(long epoch, long index) {}
 
+    /** One shard's fingerprint, which tells this cluster from an earlier one with the same ID. */
+    private record Origin(int shard, int fingerprint) {}
+
     private final int checksumSeed;
     private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
     private int pageCount;
+    private @Nullable Origin origin;
 
     ChangeCursor(String clusterId, List<Integer> shards) {
         checksumSeed = (clusterId + shards).hashCode();
@@ -37,6 +43,16 @@ final class ChangeCursor {
 
     void setEntry(int shard, Entry entry) {
         entries.put(shard, entry);
+    }
+
+    /** Adopts the first fingerprint that it is given, and throws if that shard's differs later. */
+    void verifyOrigin(int shard, int fingerprint) {
+        if (origin == null) {
+            origin = new Origin(shard, fingerprint);
+        } else if (origin.shard() == shard && origin.fingerprint() != fingerprint) {
+            throw Problem.createInvalidField(
+                    "cursor", "is from an earlier cluster with the same cluster_id. Start again without it.");
+        }
     }
 
     /** Returns the shards in the order for the next page. It rotates, so that a small limit starves none. */
@@ -56,6 +72,10 @@ final class ChangeCursor {
             output.writeUInt64NoTag(entry.index());
         }
         output.writeFixed32NoTag(computeChecksum());
+        if (origin != null) {
+            output.writeUInt32NoTag(origin.shard());
+            output.writeFixed32NoTag(origin.fingerprint());
+        }
         output.flush();
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
     }
@@ -69,7 +89,10 @@ final class ChangeCursor {
             for (Map.Entry<Integer, Entry> entry : entries.entrySet()) {
                 entry.setValue(new Entry(input.readUInt64(), input.readUInt64()));
             }
-            if (input.readFixed32() != computeChecksum() || !input.isAtEnd()) {
+            int checksum = input.readFixed32();
+            // A cursor of release 0.4.0 ends here.
+            origin = input.isAtEnd() ? null : new Origin(input.readUInt32(), input.readFixed32());
+            if (checksum != computeChecksum() || !input.isAtEnd()) {
                 throw Cursors.createInvalidCursorProblem();
             }
         } catch (IOException | IllegalArgumentException _) {

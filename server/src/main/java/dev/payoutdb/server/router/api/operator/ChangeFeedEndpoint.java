@@ -82,6 +82,7 @@ public final class ChangeFeedEndpoint {
         if (problem.isPresent() && (limit == 0 || shards.replies().isEmpty())) {
             throw problem.get();
         }
+        shards.replies().forEach((shard, reply) -> cursor.verifyOrigin(shard, reply.getOriginFingerprint()));
         List<StoredPayout> payouts = new ArrayList<>();
         for (int shard : cursor.rotateShards()) {
             AdminReply reply = shards.replies().get(shard);
