@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.backup;
 
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 
 /** The files of one backup: {@code manifest.json}, and a Zstandard frame with the {@link StateBackup} of each shard. */
 record BackupDirectory(Path path) {
+    private static final String CHECKSUM_FIELD = "manifest_sha256";
     private static final int COPY_BUFFER_BYTES = 64 << 10;
     private static final ObjectMapper JSON = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -116,8 +118,13 @@ record BackupDirectory(Path path) {
 
     void writeManifest(BackupManifest manifest) throws IOException {
         Directories.syncDirectory(path);
-        DurableFiles.writePrivateFile(
-                getManifestPath(), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
+        ObjectNode tree = JSON.valueToTree(manifest);
+        tree.put(CHECKSUM_FIELD, computeChecksum(tree));
+        DurableFiles.writePrivateFile(getManifestPath(), tree.toPrettyString() + "\n");
+    }
+
+    private static String computeChecksum(JsonNode fields) {
+        return Hashing.sha256().hashString(fields.toString(), StandardCharsets.UTF_8).toString();
     }
 
     BackupManifest readManifest() throws IOException {
@@ -135,13 +142,13 @@ record BackupDirectory(Path path) {
                         file,
                         "it has format_version=%s, and this release reads up to %d"
                                 .formatted(tree.get("format_version"), BackupManifest.FORMAT_VERSION));
+            } else {
+                String checksum = tree.path(CHECKSUM_FIELD).asText();
+                if (!checksum.equals(computeChecksum(((ObjectNode) tree).without(CHECKSUM_FIELD)))) {
+                    throw createInvalid(file, "its fields do not match its " + CHECKSUM_FIELD);
+                }
             }
-            BackupManifest manifest = JSON.treeToValue(tree, BackupManifest.class);
-            if (!manifest.revokedTokenSha256().stream()
-                    .allMatch(hash -> hash != null && hash.matches("([0-9a-f]{2})+"))) {
-                throw createInvalid(file, "revoked_token_sha256 has an entry that is not hexadecimal");
-            }
-            return manifest;
+            return JSON.treeToValue(tree, BackupManifest.class);
         } catch (JsonProcessingException e) {
             throw createInvalid(file, e.getOriginalMessage());
         }

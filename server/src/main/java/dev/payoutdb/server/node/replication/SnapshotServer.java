@@ -115,8 +115,11 @@ public final class SnapshotServer implements StateListener {
         }
         KeyValueStore.Snapshot snapshot = store.createSnapshot();
         Optional<ByteString> header = ShardState.findHeader(snapshot);
-        if (header.isEmpty()) {
+        if (header.isEmpty() || ShardState.parseApplied(header.get()).getPosition() < read.getMinPosition()) {
             snapshot.close();
+            if (read.getMinPosition() > 0) {
+                context.stateMachine().expediteWrite();
+            }
             return Optional.empty();
         }
         Session session =

@@ -279,6 +279,11 @@ public final class StateMachine {
         }
     }
 
+    /** Makes the next {@link #writeIfDue} write, whatever {@code state_write_interval_ms} is. */
+    public void expediteWrite() {
+        lastWriteAtMs = environment.loop().monotonicMillis() - environment.getSetting(Setting.STATE_WRITE_INTERVAL_MS);
+    }
+
     private void writeGeneration() {
         if (writing || stopped) {
             return;

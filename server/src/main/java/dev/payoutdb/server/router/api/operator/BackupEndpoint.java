@@ -1,5 +1,7 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.server.router.api.http.Exchange.Continuation;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.SnapshotPage;
@@ -24,6 +26,9 @@ public final class BackupEndpoint {
     private static final long DEFAULT_MAX_STALENESS_MS = 60_000;
     private static final long PAGE_TIMEOUT_MS = 10_000;
 
+    private static final long FIRST_PAGE_RETRY_DELAY_MS = 200;
+    private static final int MAX_FIRST_PAGE_ATTEMPTS = 25;
+
     /** Small, because the loop that copies a page also forwards payouts. */
     private static final int PAGE_BYTES = 32 << 10;
 
@@ -43,16 +48,32 @@ public final class BackupEndpoint {
     }
 
     public void streamBackup(Exchange exchange) {
-        String follower = selectFollower(
+        NodeReport report = selectFollower(
                 client.getPathShard(exchange),
                 exchange.getQuery().getMaxStalenessMs().orElse(DEFAULT_MAX_STALENESS_MS));
         exchange.reserve(RESERVED_BYTES);
-        exchange.setServedBy(follower);
-        requestPage(exchange, follower, environment.createRandomId(), ByteString.EMPTY);
+        exchange.setServedBy(report.process().name());
+        requestFirstPage(exchange, report, 1);
+    }
+
+    /** The report's staleness is that of the state in memory, so the store must first reach the report's position. */
+    private void requestFirstPage(Exchange exchange, NodeReport report, int attempt) {
+        String follower = report.process().name();
+        SnapshotRead.Builder read = SnapshotRead.newBuilder()
+                .setSnapshotId(environment.createRandomId())
+                .setMinPosition(requireNonNull(report.status()).getApplied().getPosition());
+        readPage(exchange, follower, read, page -> {
+            if (page.getExpired() && attempt < MAX_FIRST_PAGE_ATTEMPTS) {
+                exchange.continueAfter(
+                        client.delay(FIRST_PAGE_RETRY_DELAY_MS), _ -> requestFirstPage(exchange, report, attempt + 1));
+            } else {
+                writePage(exchange, follower, page);
+            }
+        });
     }
 
     /** Draws among the best followers, so that a retry can avoid a damaged one. */
-    private String selectFollower(int shard, long maxStalenessMs) {
+    private NodeReport selectFollower(int shard, long maxStalenessMs) {
         TreeMap<Integer, List<NodeReport>> followersByRank = router.getNodeReports(shard).stream()
                 .filter(report -> isFreshFollower(report, maxStalenessMs))
                 .collect(Collectors.groupingBy(this::getRank, TreeMap::new, Collectors.toList()));
@@ -62,7 +83,7 @@ public final class BackupEndpoint {
                     "No follower of shard %d is within max_staleness_ms=%d.".formatted(shard, maxStalenessMs));
         }
         List<NodeReport> best = followersByRank.firstEntry().getValue();
-        return best.get(environment.random().nextInt(best.size())).process().name();
+        return best.get(environment.random().nextInt(best.size()));
     }
 
     private static boolean isFreshFollower(NodeReport report, long maxStalenessMs) {
@@ -84,23 +105,22 @@ public final class BackupEndpoint {
     }
 
     private void requestPage(Exchange exchange, String follower, long snapshotId, ByteString startKey) {
-        SnapshotRead read = SnapshotRead.newBuilder()
-                .setSnapshotId(snapshotId)
-                .setStartKey(startKey)
-                .setMaxBytes(PAGE_BYTES)
-                .build();
+        SnapshotRead.Builder read = SnapshotRead.newBuilder().setSnapshotId(snapshotId).setStartKey(startKey);
+        readPage(exchange, follower, read, page -> writePage(exchange, follower, page));
+    }
+
+    private void readPage(Exchange exchange, String follower, SnapshotRead.Builder read, Continuation<SnapshotPage> onPage) {
         router.readSnapshot(
                 follower,
-                read,
+                read.setMaxBytes(PAGE_BYTES).build(),
                 PAGE_TIMEOUT_MS,
-                exchange.<Result<SnapshotPage>>createCallback(result ->
-                        writePage(exchange, follower, Item.from(result).getOrThrow())));
+                exchange.<Result<SnapshotPage>>createCallback(result -> onPage.accept(Item.from(result).getOrThrow())));
     }
 
     private void writePage(Exchange exchange, String follower, SnapshotPage page) throws IOException {
         boolean isFirst = page.getStartKey().isEmpty();
         if (page.getExpired() || (isFirst && page.getKeysCount() == 0)) {
-            throw new Problem(ProblemCode.SHARD_UNAVAILABLE, "node=%s has no readable snapshot.".formatted(follower));
+            throw new Problem(ProblemCode.SHARD_UNAVAILABLE, "node=%s has no readable snapshot that is fresh enough.".formatted(follower));
         }
         if (page.getKeysCount() == 0) {
             exchange.endStream(Buffer.buffer());
