@@ -28,7 +28,8 @@ class BackupContentIT extends AbstractCommandTest {
         AtomicInteger backupCount = new AtomicInteger();
         await().atMost(TIMEOUT).untilAsserted(() -> {
             Path attempt = directory.resolve("backup-" + backupCount.incrementAndGet());
-            assertThat(runCommand(0, "backup", "create", attempt.toString()).output()).contains("with 1 payouts");
+            assertThat(runCommand(0, "backup", "create", attempt.toString()).output())
+                    .contains("with 1 payouts");
         });
 
         Path backup = directory.resolve("backup-" + backupCount.get());
@@ -44,7 +45,8 @@ class BackupContentIT extends AbstractCommandTest {
             CommandRun.run("backup", "verify", backup.toString()).expectExit(ExitCodes.INVALID_INPUT);
         }
 
-        ObjectNode firstVersion = intact.put("format_version", 1).remove(List.of("manifest_sha256", "revoked_token_sha256"));
+        ObjectNode firstVersion =
+                intact.put("format_version", 1).remove(List.of("manifest_sha256", "revoked_token_sha256"));
         Files.writeString(file, firstVersion.toString());
         CommandRun.run("backup", "verify", backup.toString()).expectExit(0);
     }

@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.backup;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +22,7 @@ import dev.payoutdb.storage.disk.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -124,7 +124,9 @@ record BackupDirectory(Path path) {
     }
 
     private static String computeChecksum(JsonNode fields) {
-        return Hashing.sha256().hashString(fields.toString(), StandardCharsets.UTF_8).toString();
+        return Hashing.sha256()
+                .hashString(fields.toString(), StandardCharsets.UTF_8)
+                .toString();
     }
 
     BackupManifest readManifest() throws IOException {

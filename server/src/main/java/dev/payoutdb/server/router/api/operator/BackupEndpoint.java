@@ -1,7 +1,7 @@
 package dev.payoutdb.server.router.api.operator;
 
-import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.SnapshotPage;
@@ -11,6 +11,7 @@ import dev.payoutdb.server.router.NodeReport;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.http.Exchange;
+import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import dev.payoutdb.server.router.api.http.Item;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
@@ -105,22 +106,27 @@ public final class BackupEndpoint {
     }
 
     private void requestPage(Exchange exchange, String follower, long snapshotId, ByteString startKey) {
-        SnapshotRead.Builder read = SnapshotRead.newBuilder().setSnapshotId(snapshotId).setStartKey(startKey);
+        SnapshotRead.Builder read =
+                SnapshotRead.newBuilder().setSnapshotId(snapshotId).setStartKey(startKey);
         readPage(exchange, follower, read, page -> writePage(exchange, follower, page));
     }
 
-    private void readPage(Exchange exchange, String follower, SnapshotRead.Builder read, Continuation<SnapshotPage> onPage) {
+    private void readPage(
+            Exchange exchange, String follower, SnapshotRead.Builder read, Continuation<SnapshotPage> onPage) {
         router.readSnapshot(
                 follower,
                 read.setMaxBytes(PAGE_BYTES).build(),
                 PAGE_TIMEOUT_MS,
-                exchange.<Result<SnapshotPage>>createCallback(result -> onPage.accept(Item.from(result).getOrThrow())));
+                exchange.<Result<SnapshotPage>>createCallback(
+                        result -> onPage.accept(Item.from(result).getOrThrow())));
     }
 
     private void writePage(Exchange exchange, String follower, SnapshotPage page) throws IOException {
         boolean isFirst = page.getStartKey().isEmpty();
         if (page.getExpired() || (isFirst && page.getKeysCount() == 0)) {
-            throw new Problem(ProblemCode.SHARD_UNAVAILABLE, "node=%s has no readable snapshot that is fresh enough.".formatted(follower));
+            throw new Problem(
+                    ProblemCode.SHARD_UNAVAILABLE,
+                    "node=%s has no readable snapshot that is fresh enough.".formatted(follower));
         }
         if (page.getKeysCount() == 0) {
             exchange.endStream(Buffer.buffer());
