@@ -92,7 +92,8 @@ function* listNotices(run) {
   }
   if (missing_count > 0) {
     const title = `The file has at least ${formatNoun(missing_count, 'row')} without a payout`;
-    yield { tone: 'warning', title, text: 'Unless payoutdb pay is still running, run the same file again.' };
+    const risk = run.may_omit_payouts ? 'The bank may have paid them before a restore or an upgrade. ' : '';
+    yield { tone: 'warning', title, text: `${risk}Unless payoutdb pay is still running, run the same file again.` };
   }
   if (conflict_count > 0) {
     yield { tone: 'danger', title: `The bank's receipts contradict ${formatNoun(conflict_count, 'payout')}` };

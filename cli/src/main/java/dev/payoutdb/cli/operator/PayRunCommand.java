@@ -211,7 +211,7 @@ public final class PayRunCommand {
             } else {
                 printResult(run, runClient, terminal);
             }
-            return run.countTooLate() + run.undecidedCount() == 0 ? ExitCodes.OK : ExitCodes.ATTENTION;
+            return run.countTooLate() + run.undecidedCount() == 0 && !run.mayOmitPayouts() ? ExitCodes.OK : ExitCodes.ATTENTION;
         }
 
         private static void printResult(PayRun run, PayRunClient runClient, Terminal terminal) {
@@ -224,6 +224,11 @@ public final class PayRunCommand {
                         .limit(Math.min(run.countTooLate(), MAX_SHOWN_COUNT))
                         .toList()));
                 terminal.printLine("payoutdb pay-run export writes every payout with its state.");
+            }
+            if (run.mayOmitPayouts()) {
+                terminal.printLine(
+                        "These counts omit %s rows of the run's file, which the bank may have paid before a restore, a forced failover or an upgrade. Pay the same file again under this ID, which sends nothing, and repeat this command."
+                                .formatted(Text.formatCount(run.missingCount())));
             }
             if (run.undecidedCount() > 0) {
                 terminal.printLine(

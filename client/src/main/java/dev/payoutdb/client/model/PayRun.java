@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param cancelled whether every shard has the {@code cancellation}
  * @param stoppedCount the rows that a cancellation has stopped, which are unpaid for good and not owed
  * @param undecidedCount the rows that are pending, uncertain, or cancelled and still owed
+ * @param mayOmitPayouts whether the missing keys may have payouts outside the run, after a restore, a forced failover or an
+ *     upgrade. Submitting them again adds those to the run.
  */
 public record PayRun(
         String payRunId,
@@ -32,7 +34,8 @@ public record PayRun(
         @Nullable Attribution cancellation,
         boolean cancelled,
         long stoppedCount,
-        long undecidedCount) {
+        long undecidedCount,
+ boolean mayOmitPayouts) {
     /** Returns the number of rows that are neither stopped nor undecided. A corrected run must leave them out. */
     public long countTooLate() {
         return Math.max(0, payoutCount - replacementCount - stoppedCount - undecidedCount);

@@ -1,5 +1,11 @@
 package dev.payoutdb.server.process;
 
+import dev.payoutdb.server.security.Pem;
+import org.jspecify.annotations.Nullable;
+import java.security.GeneralSecurityException;
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.time.Instant;
 import com.google.common.collect.Maps;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.EventLoop;
@@ -40,12 +46,15 @@ final class ProviderAdapters implements ProviderSource {
     private Map<String, Adapter> adapters = Map.of();
     private volatile SequencedMap<String, BankProvider> providers = new LinkedHashMap<>();
 
+    private volatile @Nullable Instant clientCertificateExpiry;
+
     /** Opens the adapters, or throws a {@link ConfigurationException}. */
     ProviderAdapters(ProcessContext context, EventLoop loop) {
         this.context = context;
         this.loop = loop;
 
         openAdapters();
+        CertificateExpiry.register(context, "provider_client", () -> clientCertificateExpiry);
     }
 
     @Override
@@ -95,6 +104,7 @@ final class ProviderAdapters implements ProviderSource {
                     .forEach(adapter -> adapter.provider().close());
             throw e;
         }
+        clientCertificateExpiry = findClientCertificateExpiry(next.values());
         lastUsedAtMs.values().removeIf(usedAtMs -> loop.monotonicMillis() - usedAtMs > UNUSED_TIMEOUT_MS);
         Maps.filterKeys(adapters, lastUsedAtMs::containsKey).forEach(next::putIfAbsent);
         adapters = next;
@@ -134,5 +144,18 @@ final class ProviderAdapters implements ProviderSource {
                         secrets.readProviderFile(config.caFile(), false),
                         config.proxyUrl() == null ? null : URI.create(config.proxyUrl()),
                         secrets.readProviderFile(config.proxyCredentialFile(), true)));
+    }
+
+    private static @Nullable Instant findClientCertificateExpiry(Collection<Adapter> configured) {
+        try {
+            return Pem.findEarliestExpiry(configured.stream()
+                            .map(adapter -> adapter.settings().connection().clientCertificatePem())
+                            .collect(Collectors.joining("\n")))
+                    .orElse(null);
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            // A third party's adapter may read another format.
+            LOG.warn("The expiry of provider.client_certificate_file is unknown: {}", e.toString());
+            return null;
+        }
     }
 }

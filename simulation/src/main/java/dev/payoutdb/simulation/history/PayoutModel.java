@@ -14,6 +14,8 @@ public final class PayoutModel {
     @Nullable
     CommittedRecord lastBatch;
 
+    private @Nullable CommittedRecord adoption;
+
     boolean hasReceipt;
 
     /** The batch that the provider's bound has proven unsent, or 0. */
@@ -31,6 +33,22 @@ public final class PayoutModel {
 
     public PayoutEvidence getEvidence() {
         return creation.content().getPayout();
+    }
+
+    /** Returns the evidence that a row of {@code version} has. Only a rebuilt payout gains a pay run, and only once. */
+    PayoutEvidence getEvidenceAt(long version) {
+        return adoption == null || version < adoption.position()
+                ? getEvidence()
+                : getEvidence().toBuilder()
+                        .setPayRunId(adoption.content().getPayRunAdoption().getPayRunId())
+                        .build();
+    }
+
+    void applyAdoption(CommittedRecord record) {
+        if (adoption == null && getEvidence().getForcedLedgerEpoch() != 0 && getEvidence().getPayRunId().isEmpty()) {
+            adoption = record;
+            changePositions.add(record.position());
+        }
     }
 
     public @Nullable CommittedRecord getLastBatch() {

@@ -58,7 +58,7 @@ public final class ReadChecker {
         PayoutModel payout = monitor.getHistory(shard).getModel().findPayout(key);
         verify(
                 payout != null
-                        && payout.getEvidence().equals(shown.getEvidence())
+                        && payout.getEvidenceAt(shown.getVersion()).equals(shown.getEvidence())
                         && payout.getCreation().position() == shown.getCommitPosition()
                         && payout.getCreation().getEpoch() == shown.getCommitEpoch(),
                 "payout-differs-from-log",
@@ -139,7 +139,7 @@ public final class ReadChecker {
                 checkIncludesChanges(payout, LogPoint.getDefaultInstance(), demand);
             } else if (remaining.hasNext()) {
                 StoredPayout shown = remaining.next();
-                verify(shown.getEvidence().equals(payout.getEvidence()), "listing-order", "Listed %s", page);
+                verify(shown.getEvidence().equals(payout.getEvidenceAt(shown.getVersion())), "listing-order", "Listed %s", page);
                 checkIncludesChanges(payout, getVersion(shown), demand);
             }
         }

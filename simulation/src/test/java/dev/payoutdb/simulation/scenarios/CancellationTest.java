@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
+import dev.payoutdb.core.proto.PayoutListing;
+import dev.payoutdb.core.payout.PayRunKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.PayoutOutcomes;
@@ -167,6 +169,42 @@ class CancellationTest extends ForcedScenario {
 
         assertThat(cancelPayRun()).containsExactly(PayoutState.CANCELLED);
         assertThat(readPayout(key)).matches(PayoutOutcomes::isWithdrawn);
+    }
+
+    @SeededTest
+    void countsTheRebuiltPayoutsOfACancelledRun(long seed) {
+        startWithOneRegion(seed, 1);
+        stallReplication();
+        PayoutRequest replayed = submitPayout(RUN);
+        PayoutRequest created = createRequest();
+        PayoutRequest derived = created.toBuilder()
+                .setIdempotencyKey(PayRunKeys.deriveKey(RUN, created.getAccountId(), ""))
+                .build();
+        writeInRun(derived);
+        awaitReceipts(List.of(replayed.getIdempotencyKey(), derived.getIdempotencyKey()));
+        loseEast();
+        forceFailover();
+        signOffWithoutResume(0);
+        submitPayout(RUN);
+        writeInRun(replayed);
+
+        Optional<StoredPayRun> run = awaitResult(onResult -> cancellations.cancelPayRun(0, RUN, onResult));
+        assertThat(run.orElseThrow().getTotalsList())
+                .filteredOn(total -> total.getState() == PayoutState.PAID)
+                .extracting(Total::getCount)
+                .satisfies(counts -> assertThat(counts.stream().mapToLong(Long::longValue).sum()).isEqualTo(2));
+        Result<AdminReply> listing = awaitResult(
+                onResult -> operator.listPayouts(0, PayoutListing.newBuilder().setPayRunId(RUN).setLimit(10), onResult));
+        assertThat(Results.findValue(listing).orElseThrow().getPayoutsList())
+                .extracting(StoredPayout::getState)
+                .containsExactly(PayoutState.PAID, PayoutState.PAID, PayoutState.CANCELLED);
+        operator.setOutboxPaused(0, false);
+    }
+
+    private void writeInRun(PayoutRequest request) {
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(List.of(request), RUN, onResults));
+        assertThat(results.getFirst()).isInstanceOf(Result.Success.class);
     }
 
     @SeededTest

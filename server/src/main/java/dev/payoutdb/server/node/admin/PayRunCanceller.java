@@ -34,6 +34,7 @@ final class PayRunCanceller {
     private final Scope scope;
     private final CommitLog commitLog;
     private final ShardState state;
+    private final DerivedKeyAdopter adopter;
 
     /** The requests that wait for each running sweep. */
     private final Map<String, List<Runnable>> waitersByPayRun = new HashMap<>();
@@ -45,6 +46,7 @@ final class PayRunCanceller {
         this.scope = scope;
         this.commitLog = commitLog;
         state = context.getState();
+        adopter = new DerivedKeyAdopter(context, scope, commitLog);
     }
 
     void cancelPayRun(String payRunId, Attribution requester, Runnable onSwept) {
@@ -58,7 +60,7 @@ final class PayRunCanceller {
                             .setCancelPayRunId(payRunId)));
         }
         if (waiters.size() == 1) {
-            commitLog.awaitAllApplied(() -> scheduleSweep(payRunId, 0));
+            adopter.adoptPayouts(payRunId, () -> scheduleSweep(payRunId, 0));
         }
     }
 

@@ -92,9 +92,7 @@ public final class PayRunHandler {
     private PayRunReply.Builder readManifest(String payRunId) {
         return PayRunReply.newBuilder()
                 .setManifest(state.getManifests().getManifest(payRunId))
-                .setMayLackManifest(state.getLedgers().getAll().stream()
-                        .anyMatch(ledger ->
-                                ledger.isForced() || !ledger.getStart().hasHistory()));
+                .setMayLackManifest(state.mayLackPayRuns());
     }
 
     /** A claimed key has been submitted, so submitting it again pays nobody a second time. */

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayRunSweep;
@@ -42,6 +44,34 @@ final class CancellationTransitions {
                             stamp,
                             row -> row.setWrittenOffBy(requester).setWrittenOffWithPayRun(true));
                 }
+            }
+        }
+    }
+
+    /** Puts payouts into their pay run, whose cancellation then covers and counts them. */
+    void applyAdoption(PayRunAdoption adoption, RecordStamp stamp) {
+        PayRunTable payRuns = state.tables.payRuns;
+        for (String key : adoption.getIdempotencyKeysList()) {
+            if (!state.isPayRunUnknown(state.getPayoutView(key))) {
+                continue;
+            }
+            updater.update(
+                    state.getPayoutView(key),
+                    stamp,
+                    row -> row.setEvidence(row.getEvidence().toBuilder().setPayRunId(adoption.getPayRunId())));
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
+            PayoutEvidence evidence = payout.getEvidence();
+            payRuns.adoptPayout(payout);
+            StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
+            if (original != null) {
+                payRuns.recordReplacement(original.getEvidence(), evidence);
+            }
+            if (!payout.getReplacedBy().isEmpty()) {
+                payRuns.recordReplacement(evidence, state.getPayoutView(payout.getReplacedBy()).getEvidence());
+            }
+            Attribution requester = payRuns.findCancellation(evidence);
+            if (requester != null) {
+                cancelPayout(key, requester, stamp);
             }
         }
     }

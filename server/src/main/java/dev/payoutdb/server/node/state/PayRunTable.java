@@ -1,5 +1,9 @@
 package dev.payoutdb.server.node.state;
 
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.HexFormat;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Protos;
@@ -49,7 +53,10 @@ public final class PayRunTable {
     private final RowTable<PayRun, StoredPayRun> runs;
     private final RowTable<PositionIndexPage, PositionIndexPage> pages;
 
-    PayRunTable(KeyValueStore store, char runPrefix, char pagePrefix) {
+    /** The payouts that joined their run late, by run and commit position. Everything is in the row's key. */
+    private final RowTable<Boolean, Boolean> adoptions;
+
+    PayRunTable(KeyValueStore store, char runPrefix, char pagePrefix, char adoptionPrefix) {
         runs = new RowTable<>(
                 store,
                 runPrefix,
@@ -60,10 +67,14 @@ public final class PayRunTable {
                         bytes -> Protos.parse(StoredPayRun.parser(), bytes),
                         run -> RUN_BYTES + 2 * run.openPage.build().getSerializedSize()));
         pages = new RowTable<>(store, pagePrefix, RowTable.Codec.createForMessage(PositionIndexPage.parser()));
+        adoptions = new RowTable<>(
+                store,
+                adoptionPrefix,
+                new RowTable.Codec<>(Function.identity(), Function.identity(), _ -> new byte[] {1}, _ -> true, _ -> 0));
     }
 
     List<WriteBackTable> getTables() {
-        return List.of(runs, pages);
+        return List.of(runs, pages, adoptions);
     }
 
     private PayRun openForUpdate(String payRunId) {
@@ -83,6 +94,26 @@ public final class PayRunTable {
         } else {
             run.totals.add(evidence, before.state(), GapStatus.GAP_STATUS_UNSPECIFIED, -1);
         }
+        addToTotals(run, evidence, before, after);
+    }
+
+    /** Adds an existing payout, whose evidence has just been given its run. */
+    void adoptPayout(StoredPayoutOrBuilder payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        PayRun run = openForUpdate(evidence.getPayRunId());
+        run.row.setPayoutCount(run.row.getPayoutCount() + 1).setAdoptedCount(run.row.getAdoptedCount() + 1);
+        addKeyHash(run.row, evidence);
+        String rowKey = formatAdoptionPrefix(evidence.getPayRunId(), payout.getCommitPosition()) + evidence.getIdempotencyKey();
+        adoptions.add(rowKey, true);
+        adoptions.pack(rowKey);
+        addToTotals(run, evidence, PayoutSummary.ABSENT, PayoutSummary.create(payout));
+    }
+
+    private static String formatAdoptionPrefix(String payRunId, long position) {
+        return payRunId + '\0' + HexFormat.of().toHexDigits(position);
+    }
+
+    private static void addToTotals(PayRun run, PayoutEvidence evidence, PayoutSummary before, PayoutSummary after) {
         run.totals.add(evidence, after.state(), GapStatus.GAP_STATUS_UNSPECIFIED, 1);
         before.addIfOwed(run.owedTotals, evidence, -1);
         after.addIfOwed(run.owedTotals, evidence, 1);
@@ -94,8 +125,8 @@ public final class PayRunTable {
     }
 
     private void appendEntry(PayRun run, PayoutEvidence payout, long position) {
-        long entryIndex = run.row.getPayoutCount();
-        run.row.setPayoutCount(entryIndex + 1);
+        long entryIndex = run.row.getPayoutCount() - run.row.getAdoptedCount();
+        run.row.setPayoutCount(run.row.getPayoutCount() + 1);
         addKeyHash(run.row, payout);
         run.openPage.addPositions(position).addIdempotencyKeys(payout.getIdempotencyKey());
         runs.addDirtyBytes(ENTRY_BYTES);
@@ -153,7 +184,25 @@ public final class PayRunTable {
         if (run == null) {
             return List.of();
         }
-        long openPageIndex = run.getPayoutCount() / PAGE_ENTRY_COUNT;
+        List<IndexEntry> paged = scanPages(payRunId, run, afterPosition, limit);
+        return run.getAdoptedCount() == 0
+                ? paged
+                : Stream.concat(paged.stream(), scanAdoptions(payRunId, afterPosition, limit))
+                        .sorted(Comparator.comparingLong(IndexEntry::position))
+                        .limit(limit)
+                        .toList();
+    }
+
+    private Stream<IndexEntry> scanAdoptions(String payRunId, long afterPosition, int limit) {
+        String startKey = formatAdoptionPrefix(payRunId, afterPosition + 1);
+        return adoptions.scanKeys(payRunId + '\0', startKey, limit).stream()
+                .map(rowKey -> new IndexEntry(
+                        HexFormat.fromHexDigitsToLong(rowKey, payRunId.length() + 1, startKey.length()),
+                        rowKey.substring(startKey.length())));
+    }
+
+    private List<IndexEntry> scanPages(String payRunId, StoredPayRun run, long afterPosition, int limit) {
+        long openPageIndex = (run.getPayoutCount() - run.getAdoptedCount()) / PAGE_ENTRY_COUNT;
         LongFunction<PositionIndexPage> pageReader = pageIndex -> pageIndex == openPageIndex
                 ? run.getOpenPage()
                 : requireNonNull(pages.find(formatPageKey(payRunId, pageIndex)), "A pay run lacks a page");

@@ -100,6 +100,7 @@ final class RecordApplier {
                 case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
                 case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
                 case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
+                case PAY_RUN_ADOPTION -> cancellations.applyAdoption(record.getPayRunAdoption(), stamp);
                 case MANIFEST_UPDATE -> state.tables.manifests.applyUpdate(record.getManifestUpdate());
                 case KIND_NOT_SET ->
                     throw new IllegalStateException(

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -22,7 +23,7 @@ public final class ReplacementRules {
 
     /**
      * Returns why the payout {@code replacementKey} must not pay for {@code originalKey}: a payout of the chain is written
-     * off, or it repeats a request of a cancelled pay run. In both cases the worker may have been paid in another way.
+     * off, or it repeats a request of a cancelled pay run, or one that release 0.3.0 may have repaid. In each case the worker may have been paid in another way.
      */
     static Optional<String> findCountermand(ShardState state, String replacementKey, String originalKey) {
         boolean repeatsRequest = true;
@@ -40,9 +41,30 @@ public final class ReplacementRules {
                         "The pay run %s is cancelled, so its requests are not reissued. If another run has paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
                                 .formatted(evidence.getPayRunId()));
             }
+            if (repeatsRequest && mayBeRepaidWithoutLink(state, member)) {
+                return Optional.of(
+                        "The payout %s is from release 0.3.0, which repaid wages without a link, and its account had a later payout. If that paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
+                                .formatted(evidence.getIdempotencyKey()));
+            }
             successorKey = evidence.getIdempotencyKey();
             member = state.findReplacedPayout(evidence);
         }
         return Optional.empty();
+    }
+
+    /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. */
+    private static boolean mayBeRepaidWithoutLink(ShardState state, StoredPayoutOrBuilder payout) {
+        if (!state.ledgers.isOfFormatVersion1(payout)) {
+            return false;
+        }
+        String key = requireNonNull(state.findAccount(payout.getEvidence().getAccountId())).getNewestKey();
+        while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
+            StoredPayoutOrBuilder later = state.getPayoutView(key);
+            if (state.ledgers.isOfFormatVersion1(later) && later.getEvidence().getReplaces().isEmpty()) {
+                return true;
+            }
+            key = later.getPreviousKey();
+        }
+        return false;
     }
 }

@@ -240,6 +240,22 @@ public final class ShardState implements StateView {
         return tables.header.getRulesVersion() >= 4;
     }
 
+    /** Returns whether the log began in a release without pay runs and manifests, or has lost records. */
+    public boolean mayLackPayRuns() {
+        return ledgers.getAll().stream().anyMatch(ledger -> ledger.isForced() || !ledger.getStart().hasHistory());
+    }
+
+    /** Returns whether {@code payout} has no pay run only because it was rebuilt from a receipt, or precedes pay runs. */
+    public boolean isPayRunUnknown(StoredPayoutOrBuilder payout) {
+        return payout.getEvidence().getPayRunId().isEmpty()
+                && (payout.getEvidence().getForcedLedgerEpoch() != 0 || ledgers.isOfFormatVersion1(payout));
+    }
+
+    /** Returns the next keys of payouts that begin with {@code prefix}: fewer than {@code limit} only at the end. */
+    public List<String> scanPayoutKeys(String prefix, String afterKey, int limit) {
+        return tables.payouts.scanKeys(prefix, afterKey, limit);
+    }
+
     /** Returns the payout that {@code replacement} names in {@code replaces}. */
     @Nullable
     StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {

@@ -126,7 +126,7 @@ final class StateTables {
         changes = new ChangeIndex(positions, new PositionIndex(store, CHANGE_INDEX_PREFIX));
         historyIndexes = new HistoryIndexes(store);
         manifests = new ManifestTable(store, MANIFEST_KEY_PREFIX, MANIFEST_PREFIX);
-        payRuns = new PayRunTable(store, PAY_RUN_PREFIX, 's');
+        payRuns = new PayRunTable(store, PAY_RUN_PREFIX, 's', 'j');
         tables = Lists.newArrayList(
                 failed.getTable(),
                 conflicts.getTable(),

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.writes;
 
+import dev.payoutdb.core.proto.PayRunAdoption;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -174,6 +175,10 @@ public final class WriteHandler {
                     RequestHash.compute(write.getBody()),
                     GapStatus.RECOVERED,
                     CLIENT_SOURCE);
+            if (!write.getPayRunId().isEmpty() && state.isPayRunUnknown(existing) && isReplay(existing, write.getBody())) {
+                commitLog.append(LogRecord.newBuilder()
+                        .setPayRunAdoption(PayRunAdoption.newBuilder().setPayRunId(write.getPayRunId()).addIdempotencyKeys(key)));
+            }
             return () -> compareWithExisting(key, write.getBody());
         }
         if (claimEpoch == 0) {
@@ -258,11 +263,13 @@ public final class WriteHandler {
 
     private WriteResult compareWithExisting(String key, ByteString body) {
         StoredPayout existing = state.getPayout(key);
-        boolean isSame = existing.getEvidence().getRequestHash().equals(RequestHash.compute(body))
-                || matchesEcho(existing, body);
-        return createResult(isSame ? Outcome.REPLAYED : Outcome.CONFLICT)
+        return createResult(isReplay(existing, body) ? Outcome.REPLAYED : Outcome.CONFLICT)
                 .setPayout(existing)
                 .build();
+    }
+
+    private static boolean isReplay(StoredPayout existing, ByteString body) {
+        return existing.getEvidence().getRequestHash().equals(RequestHash.compute(body)) || matchesEcho(existing, body);
     }
 
     private static WriteResult.Builder createResult(Outcome outcome) {

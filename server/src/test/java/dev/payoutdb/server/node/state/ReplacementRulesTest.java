@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.History;
+import dev.payoutdb.core.proto.EpochStart;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
 import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
@@ -126,6 +128,25 @@ class ReplacementRulesTest {
         applyReceipt(state, "original", false);
         applyAction(OperatorAction.newBuilder().setCancelIdempotencyKey(REISSUE_KEY));
         assertThat(state.getPayout(REISSUE_KEY).hasCancelledBy()).isTrue();
+    }
+
+    @Test
+    void refusesAReissueThatRelease030MayHaveRepaid() {
+        applyRecord(state, LogRecord.newBuilder().setEpochStart(EpochStart.getDefaultInstance()));
+        List.of("repaid", "last").forEach(key -> {
+            applyPayout(state, key, "");
+            applyReceipt(state, key, true);
+        });
+        applyRecord(
+                state,
+                LogRecord.newBuilder().setEpochStart(EpochStart.newBuilder()
+                        .setReplayPosition(state.getApplied().getPosition())
+                        .setHistory(History.newBuilder().setId(7))));
+        applyPayout(state, "next-month", "");
+
+        assertThat(findRefusal("repaid", Reissues.deriveKey("repaid")).orElseThrow()).contains("0.3.0");
+        assertThat(findRefusal("repaid", "corrected")).isEmpty();
+        assertThat(findRefusal("last", Reissues.deriveKey("last"))).isEmpty();
     }
 
     private void convertFromVersion3() {

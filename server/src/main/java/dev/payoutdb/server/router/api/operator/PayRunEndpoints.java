@@ -38,13 +38,7 @@ public final class PayRunEndpoints {
                 exchange.replyObject(view::writeFields);
                 return;
             }
-            exchange.continueAfter(
-                    coverage.countMissingKeys(
-                                    shards.replies(), client.getTopology().getShardMap(), calls::sendRequest)
-                            .recover(error -> allowsPartial
-                                    ? Future.succeededFuture(view.coverage())
-                                    : Future.failedFuture(error)),
-                    count -> exchange.replyObject(new PayRunView(calls.getPayRunId(), shards, count)::writeFields));
+            replyWithCoverage(exchange, calls, view, allowsPartial);
         });
     }
 
@@ -63,9 +57,21 @@ public final class PayRunEndpoints {
                 if (problem.isPresent()) {
                     throw problem.get().markOutcomeUnknown();
                 }
-                exchange.replyObject(new PayRunView(calls.getPayRunId(), shards)::writeFields);
+                PayRunView view = new PayRunView(calls.getPayRunId(), shards);
+                if (view.mayLackPayRuns()) {
+                    replyWithCoverage(exchange, calls, view, false);
+                } else {
+                    exchange.replyObject(view::writeFields);
+                }
             });
         });
+    }
+
+    private void replyWithCoverage(Exchange exchange, PayRunCalls calls, PayRunView view, boolean allowsEstimate) {
+        exchange.continueAfter(
+                coverage.countMissingKeys(view.shards().replies(), client.getTopology().getShardMap(), calls::sendRequest)
+                        .recover(error -> allowsEstimate ? Future.succeededFuture(view.coverage()) : Future.failedFuture(error)),
+                count -> exchange.replyObject(new PayRunView(view.payRunId(), view.shards(), count)::writeFields));
     }
 
     /** A mistyped ID must not look like a stopped run. The first shard that knows the run, or may have lost it, ends the wait. */

@@ -36,6 +36,10 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         return shards.refusals().isEmpty() && shards.replies().values().stream().noneMatch(PayRunView::isKnown);
     }
 
+    boolean mayLackPayRuns() {
+        return shards.replies().values().stream().anyMatch(PayRunReply::getMayLackManifest);
+    }
+
     boolean isSettled() {
         return shards.refusals().isEmpty()
                 && streamParts().flatMap(part -> part.getTotalsList().stream()).noneMatch(PayRunView::isOpen);
@@ -77,6 +81,9 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
+        json.writeBooleanField(
+                "may_omit_payouts",
+                missingCount > 0 && mayLackPayRuns());
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
         JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
         JsonValues.writeAttribution(
