@@ -211,7 +211,9 @@ public final class PayRunCommand {
             } else {
                 printResult(run, runClient, terminal);
             }
-            return run.countTooLate() + run.undecidedCount() == 0 && !run.mayOmitPayouts() ? ExitCodes.OK : ExitCodes.ATTENTION;
+            return run.countTooLate() + run.undecidedCount() == 0 && !run.mayOmitPayouts()
+                    ? ExitCodes.OK
+                    : ExitCodes.ATTENTION;
         }
 
         private static void printResult(PayRun run, PayRunClient runClient, Terminal terminal) {

@@ -35,7 +35,7 @@ public record PayRun(
         boolean cancelled,
         long stoppedCount,
         long undecidedCount,
- boolean mayOmitPayouts) {
+        boolean mayOmitPayouts) {
     /** Returns the number of rows that are neither stopped nor undecided. A corrected run must leave them out. */
     public long countTooLate() {
         return Math.max(0, payoutCount - replacementCount - stoppedCount - undecidedCount);

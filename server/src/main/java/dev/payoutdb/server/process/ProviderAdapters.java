@@ -1,11 +1,5 @@
 package dev.payoutdb.server.process;
 
-import dev.payoutdb.server.security.Pem;
-import org.jspecify.annotations.Nullable;
-import java.security.GeneralSecurityException;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.time.Instant;
 import com.google.common.collect.Maps;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.EventLoop;
@@ -16,8 +10,12 @@ import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.gateway.ProviderSource;
 import dev.payoutdb.server.gateway.http.HttpBankProvider;
+import dev.payoutdb.server.security.Pem;
 import dev.payoutdb.server.security.ProcessSecrets;
 import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +23,8 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

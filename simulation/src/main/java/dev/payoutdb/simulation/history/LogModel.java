@@ -101,7 +101,9 @@ public final class LogModel {
                         content.getClaim().getAccountId());
             case PAYOUT -> applyPayout(record);
             case PAY_RUN_ADOPTION ->
-                content.getPayRunAdoption().getIdempotencyKeysList().forEach(key -> requireNonNull(payouts.get(key)).applyAdoption(record));
+                content.getPayRunAdoption()
+                        .getIdempotencyKeysList()
+                        .forEach(key -> requireNonNull(payouts.get(key)).applyAdoption(record));
             case BATCH -> applyBatch(record);
             case OUTCOME -> applyOutcome(content.getOutcome(), record.position());
             case UNEXPLAINED_RECEIPT -> {

@@ -45,7 +45,9 @@ public final class PayoutModel {
     }
 
     void applyAdoption(CommittedRecord record) {
-        if (adoption == null && getEvidence().getForcedLedgerEpoch() != 0 && getEvidence().getPayRunId().isEmpty()) {
+        if (adoption == null
+                && getEvidence().getForcedLedgerEpoch() != 0
+                && getEvidence().getPayRunId().isEmpty()) {
             adoption = record;
             changePositions.add(record.position());
         }

@@ -139,7 +139,11 @@ public final class ReadChecker {
                 checkIncludesChanges(payout, LogPoint.getDefaultInstance(), demand);
             } else if (remaining.hasNext()) {
                 StoredPayout shown = remaining.next();
-                verify(shown.getEvidence().equals(payout.getEvidenceAt(shown.getVersion())), "listing-order", "Listed %s", page);
+                verify(
+                        shown.getEvidence().equals(payout.getEvidenceAt(shown.getVersion())),
+                        "listing-order",
+                        "Listed %s",
+                        page);
                 checkIncludesChanges(payout, getVersion(shown), demand);
             }
         }
@@ -226,6 +230,10 @@ public final class ReadChecker {
     }
 
     private static StoredPayout keepVisibleFields(StoredPayout payout) {
-        return payout.toBuilder().clearBatchPosition().clearWithheldBody().build();
+        return payout.toBuilder()
+                .clearBatchPosition()
+                .clearWithheldBody()
+                .clearRefusalCount()
+                .build();
     }
 }

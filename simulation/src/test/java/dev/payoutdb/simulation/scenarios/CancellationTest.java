@@ -1,14 +1,14 @@
 package dev.payoutdb.simulation.scenarios;
 
-import dev.payoutdb.core.proto.PayoutListing;
-import dev.payoutdb.core.payout.PayRunKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
@@ -192,9 +192,11 @@ class CancellationTest extends ForcedScenario {
         assertThat(run.orElseThrow().getTotalsList())
                 .filteredOn(total -> total.getState() == PayoutState.PAID)
                 .extracting(Total::getCount)
-                .satisfies(counts -> assertThat(counts.stream().mapToLong(Long::longValue).sum()).isEqualTo(2));
-        Result<AdminReply> listing = awaitResult(
-                onResult -> operator.listPayouts(0, PayoutListing.newBuilder().setPayRunId(RUN).setLimit(10), onResult));
+                .satisfies(counts -> assertThat(
+                                counts.stream().mapToLong(Long::longValue).sum())
+                        .isEqualTo(2));
+        Result<AdminReply> listing = awaitResult(onResult -> operator.listPayouts(
+                0, PayoutListing.newBuilder().setPayRunId(RUN).setLimit(10), onResult));
         assertThat(Results.findValue(listing).orElseThrow().getPayoutsList())
                 .extracting(StoredPayout::getState)
                 .containsExactly(PayoutState.PAID, PayoutState.PAID, PayoutState.CANCELLED);

@@ -4,12 +4,12 @@ import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
-import dev.payoutdb.server.node.state.ReadAhead;
-import dev.payoutdb.server.node.state.ShardState;
-import java.util.List;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.List;
 
 /** Adds to a pay run those payouts with its derived keys that have lost their run, or that precede pay runs. */
 final class DerivedKeyAdopter {

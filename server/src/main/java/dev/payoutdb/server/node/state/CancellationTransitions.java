@@ -1,10 +1,10 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -67,7 +67,8 @@ final class CancellationTransitions {
                 payRuns.recordReplacement(original.getEvidence(), evidence);
             }
             if (!payout.getReplacedBy().isEmpty()) {
-                payRuns.recordReplacement(evidence, state.getPayoutView(payout.getReplacedBy()).getEvidence());
+                payRuns.recordReplacement(
+                        evidence, state.getPayoutView(payout.getReplacedBy()).getEvidence());
             }
             Attribution requester = payRuns.findCancellation(evidence);
             if (requester != null) {

@@ -46,7 +46,8 @@ record ParsedChunk(LogChunk chunk, List<LogRecord> records, List<ByteString> bod
                     addPayoutKey.accept(record.getRecoveredBody().getIdempotencyKey());
                 case PAY_RUN_SWEEP ->
                     record.getPayRunSweep().getIdempotencyKeysList().forEach(addPayoutKey);
-                case PAY_RUN_ADOPTION -> record.getPayRunAdoption().getIdempotencyKeysList().forEach(addPayoutKey);
+                case PAY_RUN_ADOPTION ->
+                    record.getPayRunAdoption().getIdempotencyKeysList().forEach(addPayoutKey);
                 case PAYOUT_RETURN ->
                     addPayoutKey.accept(record.getPayoutReturn().getIdempotencyKey());
                 default -> {}

@@ -1,9 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import java.util.function.Function;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.HexFormat;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Protos;
@@ -16,8 +12,12 @@ import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This shard's part of each pay run: its totals, its cancellation, and its payouts in log order, in numbered pages. */
@@ -103,7 +103,8 @@ public final class PayRunTable {
         PayRun run = openForUpdate(evidence.getPayRunId());
         run.row.setPayoutCount(run.row.getPayoutCount() + 1).setAdoptedCount(run.row.getAdoptedCount() + 1);
         addKeyHash(run.row, evidence);
-        String rowKey = formatAdoptionPrefix(evidence.getPayRunId(), payout.getCommitPosition()) + evidence.getIdempotencyKey();
+        String rowKey =
+                formatAdoptionPrefix(evidence.getPayRunId(), payout.getCommitPosition()) + evidence.getIdempotencyKey();
         adoptions.add(rowKey, true);
         adoptions.pack(rowKey);
         addToTotals(run, evidence, PayoutSummary.ABSENT, PayoutSummary.create(payout));

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -57,10 +58,12 @@ public final class ReplacementRules {
         if (!state.ledgers.isOfFormatVersion1(payout)) {
             return false;
         }
-        String key = requireNonNull(state.findAccount(payout.getEvidence().getAccountId())).getNewestKey();
+        String key = requireNonNull(state.findAccount(payout.getEvidence().getAccountId()))
+                .getNewestKey();
         while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
             StoredPayoutOrBuilder later = state.getPayoutView(key);
-            if (state.ledgers.isOfFormatVersion1(later) && later.getEvidence().getReplaces().isEmpty()) {
+            if (state.ledgers.isOfFormatVersion1(later)
+                    && later.getEvidence().getReplaces().isEmpty()) {
                 return true;
             }
             key = later.getPreviousKey();

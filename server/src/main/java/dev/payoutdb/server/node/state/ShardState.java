@@ -242,7 +242,8 @@ public final class ShardState implements StateView {
 
     /** Returns whether the log began in a release without pay runs and manifests, or has lost records. */
     public boolean mayLackPayRuns() {
-        return ledgers.getAll().stream().anyMatch(ledger -> ledger.isForced() || !ledger.getStart().hasHistory());
+        return ledgers.getAll().stream()
+                .anyMatch(ledger -> ledger.isForced() || !ledger.getStart().hasHistory());
     }
 
     /** Returns whether {@code payout} has no pay run only because it was rebuilt from a receipt, or precedes pay runs. */

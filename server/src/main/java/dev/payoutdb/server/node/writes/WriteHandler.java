@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.writes;
 
-import dev.payoutdb.core.proto.PayRunAdoption;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutWrite;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -175,9 +175,13 @@ public final class WriteHandler {
                     RequestHash.compute(write.getBody()),
                     GapStatus.RECOVERED,
                     CLIENT_SOURCE);
-            if (!write.getPayRunId().isEmpty() && state.isPayRunUnknown(existing) && isReplay(existing, write.getBody())) {
+            if (!write.getPayRunId().isEmpty()
+                    && state.isPayRunUnknown(existing)
+                    && isReplay(existing, write.getBody())) {
                 commitLog.append(LogRecord.newBuilder()
-                        .setPayRunAdoption(PayRunAdoption.newBuilder().setPayRunId(write.getPayRunId()).addIdempotencyKeys(key)));
+                        .setPayRunAdoption(PayRunAdoption.newBuilder()
+                                .setPayRunId(write.getPayRunId())
+                                .addIdempotencyKeys(key)));
             }
             return () -> compareWithExisting(key, write.getBody());
         }

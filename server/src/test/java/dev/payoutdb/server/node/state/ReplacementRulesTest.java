@@ -1,7 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.History;
-import dev.payoutdb.core.proto.EpochStart;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
 import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
@@ -16,6 +14,8 @@ import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -139,12 +139,14 @@ class ReplacementRulesTest {
         });
         applyRecord(
                 state,
-                LogRecord.newBuilder().setEpochStart(EpochStart.newBuilder()
-                        .setReplayPosition(state.getApplied().getPosition())
-                        .setHistory(History.newBuilder().setId(7))));
+                LogRecord.newBuilder()
+                        .setEpochStart(EpochStart.newBuilder()
+                                .setReplayPosition(state.getApplied().getPosition())
+                                .setHistory(History.newBuilder().setId(7))));
         applyPayout(state, "next-month", "");
 
-        assertThat(findRefusal("repaid", Reissues.deriveKey("repaid")).orElseThrow()).contains("0.3.0");
+        assertThat(findRefusal("repaid", Reissues.deriveKey("repaid")).orElseThrow())
+                .contains("0.3.0");
         assertThat(findRefusal("repaid", "corrected")).isEmpty();
         assertThat(findRefusal("last", Reissues.deriveKey("last"))).isEmpty();
     }

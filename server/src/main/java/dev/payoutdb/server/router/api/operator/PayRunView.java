@@ -81,9 +81,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
-        json.writeBooleanField(
-                "may_omit_payouts",
-                missingCount > 0 && mayLackPayRuns());
+        json.writeBooleanField("may_omit_payouts", missingCount > 0 && mayLackPayRuns());
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
         JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
         JsonValues.writeAttribution(
