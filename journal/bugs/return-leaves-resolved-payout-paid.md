@@ -7,11 +7,12 @@ run was fully paid, and no alarm was raised.
 
 **Cause.** The return only marked the conflicting receipt as reversed, although that receipt was the only ground for the resolution. `conflict settle --receipts-reversed` did the same.
 
-**Fix.** A payout that is `paid` without a receipt of its own becomes `uncertain` again once its last paying receipt is reversed. That is its state if the return precedes the resolution. It
-is owed, and can be resolved as cancelled and reissued. `ReturnRepair` does the same for rows that 0.4.0 has stored, if this cluster sent them. No index finds the others.
+**Fix.** When the last paying receipt of a payout that is `paid` without a receipt of its own comes back, the payout is `declined` with that return, and can be reissued.
+If only an operator says so, it becomes `uncertain` again, because no record of the bank supports a replacement. `ReturnRepair` does the latter for rows that 0.4.0 has stored, if this
+cluster sent them. No index finds the others.
 
-**Not built.** Making it `declined` at once. The conflicting receipt may have been another payment, and the payout's own request may still arrive.
+**First attempt.** The bank's return also made it `uncertain`. `pay --wait` then waited for a result that could never come, and an operator had to resolve the payout again.
 
-**Cost.** The payout no longer shows the first resolution. The action log keeps it.
+**Cost.** A reopened payout no longer shows the first resolution. The action log keeps it.
 
-**Test.** `ReturnTransitionsTest.reopensAResolvedPayoutOnlyIfItsConflictingReceiptIsWhollyReturned` and `reopensAResolvedPayoutWhoseReceiptAnOperatorRecordsAsReversed`.
+**Test.** `ReturnTransitionsTest.owesAResolvedPayoutOnlyIfItsConflictingReceiptIsWhollyReturned` and `reopensAResolvedPayoutWhoseReceiptAnOperatorRecordsAsReversed`.

@@ -363,7 +363,7 @@ final class BatchSender {
         for (Batch batch : request.members()) {
             countPayouts("abandoned_" + reason, batch.getPayoutCount());
             getTable(batch).refuseWrite(batch.pull().getSequence(), refusal);
-            pullers.get(batch.pull().shard()).reportPull(batch.pull().id());
+            pullers.get(batch.pull().shard()).reportUnsentBatch(batch.pull().id());
         }
     }
 
@@ -462,7 +462,7 @@ final class BatchSender {
 
     private void reportAbandoned(Batch batch, String reason) {
         countPayouts("abandoned_" + reason, batch.getPayoutCount());
-        pullers.get(batch.pull().shard()).reportPull(batch.pull().id());
+        pullers.get(batch.pull().shard()).reportUnsentBatch(batch.pull().id());
     }
 
     private void countPayouts(String outcome, int payoutCount) {

@@ -52,6 +52,9 @@ public final class Gateway {
     /** How long an orderly stop waits for requests in flight. */
     private static final long DRAIN_TIMEOUT_MS = 5_000;
 
+    /** How long it waits for a primary to commit its reports. It covers a failover, and is below the process's stop timeout. */
+    private static final long REPORT_TIMEOUT_MS = 20_000;
+
     /** Covers the batches that a dead primary can have left open. Its successor asks about older ones by name. */
     private static final int MAX_FENCE_STATUSES = 64;
 
@@ -76,7 +79,7 @@ public final class Gateway {
     private final ProviderChannels channels;
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private Phase phase = Phase.RUNNING;
-    private long drainDeadlineMs;
+    private long drainStartedAtMs;
     private Cancellable nextTick = () -> {};
     private long nextTickAtMs;
 
@@ -138,7 +141,7 @@ public final class Gateway {
     }
 
     /**
-     * Stops pulling, abandons what is unwritten, waits a bounded time for open requests and pulls, and makes the final
+     * Stops pulling, abandons what is unwritten, waits a bounded time for open requests, pulls and reports, and makes the final
      * list durable. {@code onStopped} then runs on the loop, and the store is not used again.
      */
     public void stop(Runnable onStopped) {
@@ -149,7 +152,7 @@ public final class Gateway {
         stopCallbacks.add(onStopped);
         if (phase == Phase.RUNNING) {
             phase = Phase.DRAINING;
-            drainDeadlineMs = environment.loop().monotonicMillis() + DRAIN_TIMEOUT_MS;
+            drainStartedAtMs = environment.loop().monotonicMillis();
             // The pulls stay open, so that a batch that a primary still commits for one is reported as abandoned.
             pullers.forEach(puller -> puller.getTable().abandonAllUnwritten());
             channels.getOpenChannels().forEach(channel -> channel.getSender().removeUnsendableBatches());
@@ -169,7 +172,9 @@ public final class Gateway {
             pollers.forEach(poller -> poller.pollIfDue(nowMs));
             channels.reloadProviders();
             channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs, falseRefusalVersion));
-        } else if (phase == Phase.DRAINING && (isDrained() || nowMs >= drainDeadlineMs)) {
+        } else if (phase == Phase.DRAINING && !isDrained(nowMs - drainStartedAtMs)) {
+            pullers.forEach(puller -> puller.probeReportsIfDue(nowMs));
+        } else if (phase == Phase.DRAINING) {
             phase = Phase.FLUSHING;
             writeFinalList();
             store.close();
@@ -206,8 +211,10 @@ public final class Gateway {
         return channels.getChannel(pullers.get(shard)).getProvider().isReady();
     }
 
-    private boolean isDrained() {
-        return countRequestsInFlight() == 0 && pullers.stream().noneMatch(ShardPuller::isAwaitingHandover);
+    private boolean isDrained(long elapsedMs) {
+        boolean hasOpenWork = countRequestsInFlight() > 0 || pullers.stream().anyMatch(ShardPuller::isAwaitingHandover);
+        return (!hasOpenWork || elapsedMs >= DRAIN_TIMEOUT_MS)
+                && (pullers.stream().noneMatch(ShardPuller::hasUncommittedReport) || elapsedMs >= REPORT_TIMEOUT_MS);
     }
 
     private int countRequestsInFlight() {
@@ -283,9 +290,9 @@ public final class Gateway {
                             environment.loop().monotonicMillis()));
         } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
             // A late handover. The report frees its payouts without waiting for the primary's query.
-            puller.reportPull(handover.getPull());
+            puller.reportUnsentBatch(handover.getPull());
         }
-        puller.raiseFloor(handover.getFloorSequence());
+        puller.raiseFloor(handover);
     }
 
     private void handleBatchQuery(ShardPuller puller, String peer, Envelope request) {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
@@ -27,19 +28,40 @@ final class GuardedBankProvider implements BankProvider {
 
     private final EventLoop loop;
     private final BankProvider adapter;
+    private final Limits configuredLimits;
     private Limits limits;
     private long nextLogAtMs = Long.MIN_VALUE;
 
     GuardedBankProvider(Function<EventLoop, BankProvider> createAdapter, Limits configuredLimits, EventLoop loop) {
         this.loop = loop;
         limits = configuredLimits;
-        adapter = createAdapter.apply(new AdapterLoop());
+        this.configuredLimits = configuredLimits;
+        try {
+            adapter = createAdapter.apply(new AdapterLoop());
+        } catch (Throwable e) {
+            Throwables.throwIfInstanceOf(e, OutOfMemoryError.class);
+            Throwables.throwIfInstanceOf(e, IllegalArgumentException.class);
+            throw new IllegalArgumentException("The adapter's factory failed: " + e, e);
+        }
     }
 
     @Override
     public Limits getLimits() {
-        runGuarded(() -> limits = requireNonNull(adapter.getLimits(), "getLimits() returned null"), _ -> {});
+        runGuarded(
+                () -> limits = restrictLimits(requireNonNull(adapter.getLimits(), "getLimits() returned null")),
+                _ -> {});
         return limits;
+    }
+
+    /** Returns the lower of {@code stated} and the topology's limits. A rate of 0 is no limit. */
+    private Limits restrictLimits(Limits stated) {
+        int statedRate = stated.maxRequestsPerSecond();
+        int configuredRate = configuredLimits.maxRequestsPerSecond();
+        return new Limits(
+                Math.min(stated.maxPayoutsPerRequest(), configuredLimits.maxPayoutsPerRequest()),
+                statedRate == 0 || configuredRate == 0
+                        ? Math.max(statedRate, configuredRate)
+                        : Math.min(statedRate, configuredRate));
     }
 
     @Override
@@ -48,7 +70,7 @@ final class GuardedBankProvider implements BankProvider {
             return adapter.findReceiptLagBoundMs().stream()
                     .filter(boundMs -> boundMs >= 0)
                     .findFirst();
-        } catch (RuntimeException | LinkageError | AssertionError e) {
+        } catch (Throwable e) {
             logDefect(e);
             return OptionalLong.empty();
         }
@@ -58,7 +80,7 @@ final class GuardedBankProvider implements BankProvider {
     public boolean isReady() {
         try {
             return adapter.isReady();
-        } catch (RuntimeException | LinkageError | AssertionError e) {
+        } catch (Throwable e) {
             logDefect(e);
             return false;
         }
@@ -80,10 +102,11 @@ final class GuardedBankProvider implements BankProvider {
     public void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
         Call<SubmitResult> call =
                 new Call<>(onResult, GuardedBankProvider::copySubmitResult, SubmitResult.Unknown::new);
-        WriteGate guardedGate = new WriteGate() {
+        // An adapter may write without asking, so it gets the payouts only once the write is permitted.
+        WriteGate permittedGate = new WriteGate() {
             @Override
             public void requestPermission(Consumer<Boolean> onDecision) {
-                gate.requestPermission(permitted -> call.runStep(() -> onDecision.accept(permitted)));
+                call.runStep(() -> onDecision.accept(true));
             }
 
             @Override
@@ -91,7 +114,13 @@ final class GuardedBankProvider implements BankProvider {
                 gate.reportWritten();
             }
         };
-        call.runStep(() -> adapter.submit(List.copyOf(bodies), deadlineNanos, guardedGate, call));
+        gate.requestPermission(permitted -> {
+            if (permitted) {
+                call.runStep(() -> adapter.submit(List.copyOf(bodies), deadlineNanos, permittedGate, call));
+            } else {
+                call.accept(new SubmitResult.NotWritten(WriteGate.DENIAL_REASON));
+            }
+        });
     }
 
     @Override
@@ -133,13 +162,15 @@ final class GuardedBankProvider implements BankProvider {
     private void runGuarded(Runnable step, Consumer<Throwable> onDefect) {
         try {
             step.run();
-        } catch (RuntimeException | LinkageError | AssertionError e) {
+        } catch (Throwable e) {
             logDefect(e);
             onDefect.accept(e);
         }
     }
 
+    /** Other JVM languages throw undeclared exceptions, so only a lack of memory is the process's own failure. */
     private synchronized void logDefect(Throwable defect) {
+        Throwables.throwIfInstanceOf(defect, OutOfMemoryError.class);
         if (loop.monotonicMillis() >= nextLogAtMs) {
             nextLogAtMs = loop.monotonicMillis() + LOG_INTERVAL_MS;
             LOG.error("The bank adapter has a defect", defect);

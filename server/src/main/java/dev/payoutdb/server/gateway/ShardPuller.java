@@ -33,6 +33,7 @@ final class ShardPuller {
     private static final long ANSWER_ALLOWANCE_MS = 300;
 
     private static final long STATUS_QUERY_INTERVAL_MS = 250;
+    private static final long REPORT_PROBE_INTERVAL_MS = 100;
 
     /** A handover is slow if its pull's round trip took longer than this, without the time at the primary. */
     private static final long MAX_TRANSIT_MS = 250;
@@ -68,6 +69,12 @@ final class ShardPuller {
     private long nextPullAtMs;
     private long epochObservedAtMs;
     private long nextStatusQueryAtMs;
+
+    /** The highest sequence of a handed-over batch that was refused or abandoned. No receipt can settle such a batch. */
+    private long lastUnsentSequence;
+
+    /** A primary has committed the report of every batch below this sequence. */
+    private long reportedFloorSequence = 1;
 
     ShardPuller(Environment environment, int shard, long incarnation, RecorderDirectory recorders) {
         this.environment = environment;
@@ -128,6 +135,35 @@ final class ShardPuller {
                         .lastEntry()
                         .getValue()
                         .isExpired(environment.loop().nanoTime());
+    }
+
+    /** Reports a batch that was refused or abandoned. */
+    void reportUnsentBatch(PullId pull) {
+        lastUnsentSequence = Math.max(lastUnsentSequence, pull.getSequence());
+        reportPull(pull);
+    }
+
+    /** Returns whether the payouts of a refused or abandoned batch would stay uncertain without this process. */
+    boolean hasUncommittedReport() {
+        return lastUnsentSequence >= reportedFloorSequence;
+    }
+
+    /** Asks, with a pull that cannot get a batch, which reports the primary has committed. */
+    void probeReportsIfDue(long nowMs) {
+        if (hasUncommittedReport() && nowMs >= nextPullAtMs) {
+            nextPullAtMs = nowMs + REPORT_PROBE_INTERVAL_MS;
+            long sequence = table.issueSequence();
+            table.abandon(sequence);
+            Pull.Builder probe = Pull.newBuilder()
+                    .setEpoch(epoch)
+                    .setPull(PullId.newBuilder()
+                            .setGatewayIncarnation(incarnation)
+                            .setSequence(sequence))
+                    .setProvider(providerId);
+            sendEnvelope(
+                    primary,
+                    Envelope.newBuilder().setRequestId(requestIdBase + sequence).setPull(probe));
+        }
     }
 
     /** Abandons the open pulls whose send deadline has passed, and looks for the primary if it does not answer. */
@@ -248,7 +284,10 @@ final class ShardPuller {
     }
 
     /** An open pull below the floor was lost or overtaken, and no handover will answer it. */
-    void raiseFloor(long sequence) {
+    void raiseFloor(Handover handover) {
+        long sequence = handover.getFloorSequence();
+        reportedFloorSequence =
+                Math.max(reportedFloorSequence, Math.max(sequence, handover.getReportedFloorSequence()));
         table.raiseFloor(sequence);
         openPulls.headMap(sequence).clear();
     }

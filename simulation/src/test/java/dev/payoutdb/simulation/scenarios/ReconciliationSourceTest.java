@@ -162,9 +162,10 @@ class ReconciliationSourceTest extends EvidenceOnlyScenario {
         assertThat(measureSignOffMs()).isLessThan(1_000);
     }
 
-    /** Fails over with an uncertain payout, and returns the filter that holds the new primary's lookup of it. */
+    /** Fails over with an uncertain payout in the gap, and returns the filter that holds the new primary's lookup of it. */
     private PacketFilter holdLookupOfUncertainPayout(long seed) {
         start(seed);
+        stallReplication();
         bank.setFaults(BankFaults.createLostRequests());
         awaitState(writePayout(), PayoutState.UNCERTAIN);
         bank.clearFaults();

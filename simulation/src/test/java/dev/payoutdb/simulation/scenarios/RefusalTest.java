@@ -86,6 +86,21 @@ class RefusalTest extends Scenario {
     }
 
     @SeededTest
+    void paysARefusedPayoutWhoseGatewayIsRemovedDuringAFailover(long seed) {
+        start(seed);
+        Machine gateway = getMachine("gateway-central");
+        network.dropPackets(matchTo(firstPrimary, MessageCase.BATCH_REPORT));
+        String key = writeThrottledPayout(0);
+        isolate(firstPrimary);
+
+        gateway.stopInOrder(gateway::destroy);
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(gateway.isRunning()).isFalse();
+        awaitReceipts(List.of(key));
+    }
+
+    @SeededTest
     void appendsNoRefusalAfterTheFinalOutcomeOfItsBatch(long seed) {
         start(seed);
         Machine gateway = getMachine("gateway-central");

@@ -186,7 +186,8 @@ public final class Outbox implements StateListener {
                 .setPull(request.getPull().getPull())
                 .setBatchPosition(batchPosition)
                 .setHeldMs(context.getMonotonicMs() - held.receivedAtMs())
-                .setFloorSequence(computeFloor(puller))
+                .setFloorSequence(computeFloor(puller, true))
+                .setReportedFloorSequence(Pullers.isProbe(request.getPull()) ? computeFloor(puller, false) : 0)
                 .setBacklog(!members.isEmpty()
                         && members.size() >= Math.min(request.getPull().getMaxPayouts(), sizeLimit.getMaxPayouts()));
         long bodyBytes = 0;
@@ -201,7 +202,7 @@ public final class Outbox implements StateListener {
     }
 
     /** Returns the lowest sequence that an open batch names, or that a future one may. */
-    private long computeFloor(Puller puller) {
+    private long computeFloor(Puller puller, boolean includesRefused) {
         if (!started) {
             // The unapplied tail may have batches of any earlier pull.
             return 0;
@@ -214,7 +215,7 @@ public final class Outbox implements StateListener {
         }
         for (StoredBatch batch : state.getOpenBatches().values()) {
             PullId pull = batch.getBatch().getPull();
-            if (pull.getGatewayIncarnation() == puller.incarnation) {
+            if (pull.getGatewayIncarnation() == puller.incarnation && (includesRefused || !batch.hasRefusal())) {
                 floor = Math.min(floor, pull.getSequence());
             }
         }

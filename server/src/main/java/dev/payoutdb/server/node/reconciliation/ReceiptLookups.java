@@ -29,6 +29,7 @@ final class ReceiptLookups {
     private static final long CHECK_INTERVAL_MS = 250;
     private static final long MIN_PASS_INTERVAL_MS = 500;
     private static final long MAX_PASS_INTERVAL_MS = 8_000;
+    private static final long RESOLVED_PASS_INTERVAL_MS = 3_600_000;
 
     private final ShardContext context;
     private final Scope scope;
@@ -40,6 +41,7 @@ final class ReceiptLookups {
 
     private long passIntervalMs = MIN_PASS_INTERVAL_MS;
     private long lastPassAtMs = ShardContext.NEVER_MS;
+    private long lastResolvedPassAtMs = ShardContext.NEVER_MS;
     private long lastUncertainCount;
     private boolean backgroundPassRunning;
     private boolean hasCompletedPass;
@@ -65,7 +67,7 @@ final class ReceiptLookups {
         scope.repeat(CHECK_INTERVAL_MS, this::runPassIfDue);
     }
 
-    /** Returns whether the provider has answered for every candidate at least once. */
+    /** Returns whether the provider has answered for every unresolved payout at least once. */
     boolean hasCompletedPass() {
         return hasCompletedPass;
     }
@@ -78,7 +80,10 @@ final class ReceiptLookups {
                 && mayReconstruct.getAsBoolean()
                 && context.getMonotonicMs() - lastPassAtMs >= passIntervalMs) {
             backgroundPassRunning = true;
-            runPass(_ -> {
+            // The provider's log also shows a late receipt, so resolved payouts are looked up rarely.
+            boolean includesResolved = context.getMonotonicMs() - lastResolvedPassAtMs >= RESOLVED_PASS_INTERVAL_MS;
+            lastResolvedPassAtMs = includesResolved ? context.getMonotonicMs() : lastResolvedPassAtMs;
+            runPass(payout -> includesResolved || !payout.hasResolvedBy(), _ -> {
                 backgroundPassRunning = false;
                 lastPassAtMs = context.getMonotonicMs();
                 passIntervalMs = Math.min(2 * passIntervalMs, MAX_PASS_INTERVAL_MS);
@@ -86,8 +91,15 @@ final class ReceiptLookups {
         }
     }
 
-    /** Looks up every candidate once. {@code onFinished} learns whether the provider answered for all. */
-    void runPass(Consumer<Boolean> onFinished) {
+    /**
+     * Looks up the payouts that have changed after {@code replayPosition}, and those that lack their body. {@code onFinished}
+     * learns whether the provider answered for all. Older uncertain payouts must not delay a promotion.
+     */
+    void runLedgerPass(long replayPosition, Consumer<Boolean> onFinished) {
+        runPass(payout -> payout.getVersion() > replayPosition, onFinished);
+    }
+
+    private void runPass(Predicate<StoredPayout> isSelected, Consumer<Boolean> onFinished) {
         Deque<LongFunction<List<IndexEntry>>> indexes = new ArrayDeque<>();
         indexes.add(afterPosition -> state.scanAwaitingReceipt(afterPosition, KEYS_PER_LOOKUP));
         for (Ledger ledger : state.getLedgers().getAll()) {
@@ -98,11 +110,12 @@ final class ReceiptLookups {
                         KEYS_PER_LOOKUP));
             }
         }
-        continuePass(indexes, 0, new HashSet<>(), onFinished);
+        continuePass(indexes, isSelected, 0, new HashSet<>(), onFinished);
     }
 
     private void continuePass(
             Deque<LongFunction<List<IndexEntry>>> indexes,
+            Predicate<StoredPayout> isSelected,
             long afterPosition,
             Set<String> failedProviders,
             Consumer<Boolean> onFinished) {
@@ -114,13 +127,15 @@ final class ReceiptLookups {
         List<IndexEntry> entries = indexes.getFirst().apply(afterPosition);
         if (entries.isEmpty()) {
             indexes.removeFirst();
-            continuePass(indexes, 0, failedProviders, onFinished);
+            continuePass(indexes, isSelected, 0, failedProviders, onFinished);
             return;
         }
-        Runnable next = () -> continuePass(indexes, entries.getLast().position(), failedProviders, onFinished);
+        Runnable next =
+                () -> continuePass(indexes, isSelected, entries.getLast().position(), failedProviders, onFinished);
         List<StoredPayout> payouts = entries.stream()
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
                 .filter(this::needsReceipt)
+                .filter(payout -> payout.getGapStatus() == GapStatus.UNRESOLVED || isSelected.test(payout))
                 .filter(payout -> !failedProviders.contains(getProvider(payout)))
                 .toList();
         if (payouts.isEmpty()) {

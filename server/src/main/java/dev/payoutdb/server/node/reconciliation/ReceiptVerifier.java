@@ -110,8 +110,12 @@ final class ReceiptVerifier {
                         explanation == null ? null : createContradiction(receipt.getIdempotencyKey(), explanation);
             }
             if (contradiction != null) {
-                contradictionCount++;
-                if (concernsLedger) {
+                // The bank's log keeps a receipt for ever. Only after an unknown range can it mean something new.
+                boolean isReviewed = forcedEpoch == 0
+                        && payout != null
+                        && PayoutRules.isConflictReviewed(payout, receipt.getReceiptId());
+                contradictionCount += isReviewed ? 0 : 1;
+                if (concernsLedger && !isReviewed) {
                     appendContradiction(contradiction, source);
                 }
                 if ((payout != null || isBeingReconstructed) && !isUnapplied(receipt)) {

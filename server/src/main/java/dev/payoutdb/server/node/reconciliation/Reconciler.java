@@ -188,7 +188,11 @@ public final class Reconciler implements StateListener {
             nextPhase.run();
             return;
         }
-        lookups.runPass(isComplete -> {
+        long replayPosition = getUnreconciled().stream()
+                .mapToLong(ledger -> ledger.getStart().getReplayPosition())
+                .min()
+                .orElse(0);
+        lookups.runLedgerPass(replayPosition, isComplete -> {
             recordSource(ReceiptVerifier.PROVIDER_SOURCE, isComplete);
             nextPhase.run();
         });

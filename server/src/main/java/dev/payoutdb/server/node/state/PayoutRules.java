@@ -73,6 +73,11 @@ public final class PayoutRules {
                 || (payout.hasBankReturn() && payout.getReceiptId().equals(receiptId));
     }
 
+    /** Returns whether an operator has reviewed the conflict with {@code receiptId}, and no other has appeared since. */
+    public static boolean isConflictReviewed(StoredPayoutOrBuilder payout, String receiptId) {
+        return !payout.getConflictOpen() && ResultTransitions.findConflictIndex(payout, receiptId) >= 0;
+    }
+
     /** Returns whether the payout is uncertain, or was uncertain when an operator closed it and still has no receipt. */
     static boolean isAwaitingReceipt(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.UNCERTAIN

@@ -100,7 +100,7 @@ final class ResultTransitions {
         // read.
         boolean isOfOtherPayment = index >= 0
                 && !payout.getConflictingReceipts(index).getCurrency().isEmpty()
-                && !payout.getReceiptId().equals(returned.getReturnedReceiptId());
+                && (payout.hasBankReturn() || !payout.getReceiptId().equals(returned.getReturnedReceiptId()));
         if (isOfOtherPayment
                 ? !PayoutReturns.matchesConflict(returned, payout.getConflictingReceipts(index))
                 : !PayoutReturns.matchesPayout(returned, payout)) {
@@ -112,9 +112,8 @@ final class ResultTransitions {
         if (index >= 0) {
             boolean wasReversed = payout.getConflictingReceipts(index).getReversed();
             applyWholeReturn(returned, index, stamp);
-            if (!wasReversed && !isOfOwnReceipt) {
-                reopenIfResolvedByReversedReceipt(key, true, stamp);
-            }
+            // The operator's resolution has identified that receipt as the payout's payment.
+            isOfOwnReceipt |= !wasReversed && isResolvedByReversedReceipt(state.getPayoutView(key));
         }
         if (index < 0 || isOfOwnReceipt) {
             applyWholeReturn(returned, -1, stamp);
@@ -151,11 +150,7 @@ final class ResultTransitions {
     /** Makes a payout uncertain again that an operator resolved as paid, once none of its receipts has left money with the worker. */
     void reopenIfResolvedByReversedReceipt(String idempotencyKey, boolean opensConflict, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
-        if (payout.getState() == PayoutState.PAID
-                && payout.getReceiptId().isEmpty()
-                && PayoutOutcomes.findPayingConflict(payout).isEmpty()
-                && payout.getConflictingReceiptsList().stream()
-                        .anyMatch(conflict -> conflict.getReversed() && !conflict.getDeclined())) {
+        if (isResolvedByReversedReceipt(payout)) {
             updateResult(
                     payout,
                     stamp,
@@ -165,6 +160,14 @@ final class ResultTransitions {
                             .clearBankConfirmation()
                             .setConflictOpen(opensConflict));
         }
+    }
+
+    private static boolean isResolvedByReversedReceipt(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.PAID
+                && payout.getReceiptId().isEmpty()
+                && PayoutOutcomes.findPayingConflict(payout).isEmpty()
+                && payout.getConflictingReceiptsList().stream()
+                        .anyMatch(conflict -> conflict.getReversed() && !conflict.getDeclined());
     }
 
     /** Reverses the conflicting receipt at {@code index}, or with -1 the receipt that {@code returned} names. */

@@ -99,17 +99,17 @@ class ReturnTransitionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, PAID", "100, PAID", "250, UNCERTAIN"})
-    void reopensAResolvedPayoutOnlyIfItsConflictingReceiptIsWhollyReturned(long returnedAmount, PayoutState expected) {
+    @CsvSource({"1, PAID", "100, PAID", "250, DECLINED"})
+    void owesAResolvedPayoutOnlyIfItsConflictingReceiptIsWhollyReturned(long returnedAmount, PayoutState expected) {
         resolveAsPaidByAConflictingReceipt();
 
+        applyEntry(createReturn("key", returnedAmount));
         applyEntry(createReturn("key", returnedAmount));
 
         StoredPayout payout = state.getPayout("key");
         assertThat(payout.getState()).isEqualTo(expected);
-        assertThat(payout.getConflictOpen()).isTrue();
-        assertThat(PayoutOutcomes.mayBePaid(payout)).isEqualTo(expected == PayoutState.PAID);
-        loseAndResolve(state, "key", PayoutState.CANCELLED);
+        assertThat(payout.getConflictOpen()).isEqualTo(expected == PayoutState.PAID);
+        assertThat(PayoutOutcomes.isOwed(payout)).isEqualTo(expected == PayoutState.DECLINED);
         assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")).isPresent())
                 .isEqualTo(expected == PayoutState.PAID);
     }
