@@ -1,6 +1,7 @@
 package dev.payoutdb.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.cli.CommandRun;
 import dev.payoutdb.server.config.TopologyFile;
@@ -60,6 +61,25 @@ class DeploymentCommandsTest {
                 .isFalse();
         assertThat(secrets.getPrivateKey()).content().isNotEqualTo(exposedKey);
         assertThat(secrets.getCredentialFile()).content().isEqualTo(credentials);
+    }
+
+    @Test
+    void refusesZooKeeperIdThatReordersCoordinators() throws IOException {
+        Path path = Path.of(topology);
+        String original = Files.readString(path);
+        TopologySource source = new TopologySource(TopologyFile.read(path));
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+
+        Files.writeString(path, original.replace("\"id\": 1", "\"id\": 4"));
+        assertThat(CommandRun.run("init", "--topology", topology).expectExit(1).errorOutput())
+                .contains("zookeeper.id cannot change");
+        assertThatThrownBy(() -> source.update(TopologyFile.read(path)))
+                .hasMessageContaining("zookeeper.id cannot change");
+
+        Files.writeString(
+                path, original.replace("\"id\": 3", "\"id\": 4").replace("coordinator-east", "coordinator-new"));
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+        source.update(TopologyFile.read(path));
     }
 
     @Test

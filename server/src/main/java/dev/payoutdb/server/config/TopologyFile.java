@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -95,6 +96,26 @@ public record TopologyFile(
 
     public List<ProcessConfig> getProcesses(ProcessKind kind) {
         return processes.stream().filter(process -> process.kind() == kind).toList();
+    }
+
+    /** Returns the coordinators' names in the order of their {@code zookeeper.id}, which gives them their ZooKeeper server IDs. */
+    public List<String> listCoordinatorOrder() {
+        return getProcesses(ProcessKind.COORDINATOR).stream()
+                .sorted(Comparator.comparingInt(
+                        process -> Objects.requireNonNull(process.zookeeper()).id()))
+                .map(ProcessConfig::name)
+                .toList();
+    }
+
+    /** Throws if a coordinator of {@code previousOrder} has another index now, and so the server ID of another member. */
+    public void checkCoordinatorOrder(List<String> previousOrder) {
+        List<String> order = listCoordinatorOrder();
+        if (order.stream()
+                .anyMatch(name -> previousOrder.contains(name) && previousOrder.indexOf(name) != order.indexOf(name))) {
+            throw new ConfigurationException(
+                    "the coordinators' order by zookeeper.id cannot change from %s to %s. Give a replacement the ID of its predecessor."
+                            .formatted(previousOrder, order));
+        }
     }
 
     public TopologyFile withProcesses(List<ProcessConfig> newProcesses) {

@@ -76,6 +76,7 @@ public final class TopologySource {
                 previous.shardWitnessGroups().size(),
                 next.shardWitnessGroups().size());
         checkUnchanged("shard_witness_groups", previous.shardWitnessGroups(), next.shardWitnessGroups());
+        next.checkCoordinatorOrder(previous.listCoordinatorOrder());
         for (ProcessConfig process : previous.processes()) {
             String field = "processes[" + process.name() + "]";
             ProcessConfig successor = next.findProcess(process.name()).orElse(process);

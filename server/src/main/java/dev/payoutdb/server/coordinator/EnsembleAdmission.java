@@ -9,12 +9,17 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.protocol.DamageConditions;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a coordinator with another ensemble's data out of the elections, which that data could win. Each ensemble has a
  * random ID, and a member that has stored one joins only once a peer has the same. A quorum needs that peer anyway.
+ *
+ * <p>The survivor of two lost disks has no such peer. It joins once one peer is formatted and the other is empty, which no new
+ * ensemble looks like, because all its members are formatted.
  */
 public final class EnsembleAdmission implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(EnsembleAdmission.class);
@@ -22,6 +27,7 @@ public final class EnsembleAdmission implements Network {
 
     private final Environment environment;
     private final Runnable onAdmitted;
+    private final Map<String, EnsembleIdentity> identitiesByPeer = new TreeMap<>();
     private Receiver receiver = (_, _) -> {};
     private EnsembleIdentity own;
     private long foreignId;
@@ -68,7 +74,8 @@ public final class EnsembleAdmission implements Network {
                 send(peer, Envelope.newBuilder().setEnsembleReply(own).build());
             case ENSEMBLE_REPLY -> {
                 EnsembleIdentity identity = envelope.getEnsembleReply();
-                if (identity.getId() == own.getId() || identity.getUnidentified()) {
+                identitiesByPeer.put(peer, identity);
+                if (identity.getId() == own.getId() || identity.getUnidentified() || isOnlySurvivor()) {
                     admitMember();
                 } else if (identity.getId() != 0) {
                     foreignId = identity.getId();
@@ -76,6 +83,11 @@ public final class EnsembleAdmission implements Network {
             }
             default -> receiver.receive(peer, envelope);
         }
+    }
+
+    private boolean isOnlySurvivor() {
+        return identitiesByPeer.values().stream().anyMatch(EnsembleIdentity::getFormatted)
+                && identitiesByPeer.containsValue(EnsembleIdentity.getDefaultInstance());
     }
 
     private void admitMember() {

@@ -57,7 +57,7 @@ final class CoordinatorHost implements Service {
                     service.isPresent()
                             ? "The coordinator is in no quorum."
                             : "The coordinator is in no quorum. It is starting, or waits for a peer of its ensemble.",
-                    "Check its log, and its links to the other coordinators.");
+                    "Check its log, and its links to the other coordinators. If two have lost their disks, start one formatted and one empty.");
         }
     }
 

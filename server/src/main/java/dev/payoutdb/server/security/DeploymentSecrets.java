@@ -71,6 +71,7 @@ public final class DeploymentSecrets {
     public static Tokens generate(TopologyFile file, Path directory, @Nullable String bankToken) {
         try {
             DeploymentSecrets secrets = new DeploymentSecrets(file, directory);
+            secrets.recordCoordinatorOrder();
             DurableFiles.writePrivateFile(getHttpsAuthorityFile(directory), secrets.httpsAuthority.getCertificatePem());
             Tokens tokens = new Tokens(
                     secrets.ensureToken(Role.CLIENT),
@@ -122,6 +123,20 @@ public final class DeploymentSecrets {
     /** Returns the certificate that clients of the API and of the monitoring endpoints trust. */
     public static Path getHttpsAuthorityFile(Path directory) {
         return directory.resolve("clients").resolve("https-ca.pem");
+    }
+
+    /** An empty replacement has nothing to compare its topology with, so a changed order is refused before it is installed. */
+    private void recordCoordinatorOrder() throws IOException {
+        Path orderFile = directory.resolve("authority").resolve("coordinator-order");
+        if (Files.exists(orderFile)) {
+            try {
+                file.checkCoordinatorOrder(Files.readAllLines(orderFile));
+            } catch (ConfigurationException e) {
+                throw new ConfigurationException(
+                        "%s If no coordinator has data yet, delete %s.".formatted(e.getMessage(), orderFile), e);
+            }
+        }
+        DurableFiles.writePrivateFile(orderFile, String.join("\n", file.listCoordinatorOrder()) + "\n");
     }
 
     private Path getInitialCredentialFile() {

@@ -52,13 +52,19 @@ public final class EnsembleFiles {
     /** It is called before the member starts, which creates the database. */
     public EnsembleIdentity readIdentity() {
         Matcher matcher = ID_FORMAT.matcher(readText(idFile));
-        return matcher.matches()
-                ? EnsembleIdentity.newBuilder()
-                        .setId(HexFormat.fromHexDigitsToLong(matcher.group(1)))
-                        .build()
-                : EnsembleIdentity.newBuilder()
-                        .setUnidentified(!listFiles("log.").isEmpty())
-                        .build();
+        if (matcher.matches()) {
+            return EnsembleIdentity.newBuilder()
+                    .setId(HexFormat.fromHexDigitsToLong(matcher.group(1)))
+                    .build();
+        }
+        boolean hasTransactions = !listFiles("log.").isEmpty();
+        // At its first start, ZooKeeper replaces the marker of a formatted member by an empty snapshot.
+        boolean mayVote = Files.exists(databaseDirectory.resolveSibling(EnsembleMember.INITIALIZE_FILE_NAME))
+                || !listFiles("snapshot.").isEmpty();
+        return EnsembleIdentity.newBuilder()
+                .setUnidentified(hasTransactions)
+                .setFormatted(!hasTransactions && mayVote)
+                .build();
     }
 
     public void storeId(long id) {

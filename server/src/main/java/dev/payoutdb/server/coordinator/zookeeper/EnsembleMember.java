@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
@@ -25,7 +26,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 /** The ZooKeeper server that runs inside a coordinator, and its data directory. */
 final class EnsembleMember implements AutoCloseable {
     /** ZooKeeper trusts an empty database if it finds this file, and deletes the file. */
-    private static final String INITIALIZE_FILE_NAME = "initialize";
+    static final String INITIALIZE_FILE_NAME = "initialize";
 
     private static final String DATABASE_DIRECTORY_NAME = "version-2";
     private static final String SERVER_ID_FILE_NAME = "myid";
@@ -89,6 +90,12 @@ final class EnsembleMember implements AutoCloseable {
             Directories.createPrivateDirectory(config.dataDirectory().resolve(DATABASE_DIRECTORY_NAME));
             disk.syncDirectory();
         } else if (!storedId.equals(serverId)) {
+            if (IntStream.range(0, EnsembleConfig.MEMBER_COUNT)
+                    .anyMatch(index -> storedId.equals(Long.toString(EnsembleProperties.toServerId(index))))) {
+                throw new IllegalStateException(
+                        "its data is that of member %s of 3 in the order of zookeeper.id, and the topology makes it member %s. Restore the coordinators' IDs, and give a replacement the ID of its predecessor. If they are unchanged, start it on an empty directory."
+                                .formatted(storedId, serverId));
+            }
             throw new IOException(new DamagedDatabaseException(
                     new IOException("file=%s does not have serverId=%s".formatted(file, serverId))));
         }

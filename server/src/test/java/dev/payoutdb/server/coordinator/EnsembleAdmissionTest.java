@@ -1,0 +1,94 @@
+package dev.payoutdb.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.EnsembleIdentity;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.Topology;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EnsembleAdmissionTest implements Network, EventLoop {
+    private static final Map<String, EnsembleIdentity> IDENTITIES = Map.of(
+            "same", EnsembleIdentity.newBuilder().setId(7).build(),
+            "foreign", EnsembleIdentity.newBuilder().setId(8).build(),
+            "formatted", EnsembleIdentity.newBuilder().setFormatted(true).build(),
+            "empty", EnsembleIdentity.getDefaultInstance());
+
+    private Receiver receiver;
+    private boolean isAdmitted;
+
+    @ParameterizedTest
+    @CsvSource({
+        "formatted,empty,true",
+        "empty,formatted,true",
+        "same,empty,true",
+        "formatted,formatted,false",
+        "formatted,foreign,false",
+        "foreign,empty,false",
+        "empty,empty,false"
+    })
+    void admitsMemberBesidePeers(String firstPeer, String secondPeer, boolean expected) {
+        Topology topology = new Topology("test", List.of("g"), List.of(), false, Map.of());
+        new EnsembleAdmission(
+                        new Environment("west", this, this, new Random(1), () -> topology, new SimpleMeterRegistry()),
+                        IDENTITIES.get("same"),
+                        () -> isAdmitted = true)
+                .start();
+
+        receiveReply("east", firstPeer);
+        receiveReply("central", secondPeer);
+
+        assertThat(isAdmitted).isEqualTo(expected);
+    }
+
+    private void receiveReply(String peer, String identity) {
+        receiver.receive(
+                peer,
+                Envelope.newBuilder().setEnsembleReply(IDENTITIES.get(identity)).build());
+    }
+
+    @Override
+    public void send(String peer, Envelope envelope) {}
+
+    @Override
+    public void keepConnected(String peer) {}
+
+    @Override
+    public void setReceiver(Receiver receiver) {
+        this.receiver = receiver;
+    }
+
+    @Override
+    public long nanoTime() {
+        return 0;
+    }
+
+    @Override
+    public long currentTimeMillis() {
+        return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    @Override
+    public Cancellable schedule(long delayMs, Runnable task) {
+        return () -> {};
+    }
+
+    @Override
+    public void executeBlocking(Runnable work, Runnable onComplete) {
+        throw new UnsupportedOperationException();
+    }
+}
