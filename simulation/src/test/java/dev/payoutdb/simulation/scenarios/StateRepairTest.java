@@ -3,9 +3,13 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.core.proto.ReadRequest;
+import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -264,6 +268,35 @@ class StateRepairTest extends Scenario {
                 .map(ByteString::toStringUtf8)
                 .filter(key -> key.startsWith("p"))
                 .toList();
+    }
+
+    @SeededTest
+    void readsNoClaimFromAStateThatAwaitsItsRepair(long seed) {
+        start(seed, createEagerTrimming());
+        String key = writePayout();
+        cluster.runFor(3_000);
+        PacketFilter repair = network.dropPackets(matchFrom(standby, MessageCase.SNAPSHOT_READ));
+        standby.damageStore(store -> store.damageRow(("c" + key).getBytes(StandardCharsets.UTF_8)));
+        standby.verifyStore();
+        awaitMatch(repair);
+        List<Packet> replies = recordPackets(matchFrom(standby, MessageCase.READ_REPLY));
+        ReadQuery.Builder query = ReadQuery.newBuilder()
+                .setKind(ReadQuery.Kind.CLAIM)
+                .setIdempotencyKey(key)
+                .setTimeoutMs(500);
+
+        network.route(new Packet(
+                "router-west",
+                standby.getName(),
+                Envelope.newBuilder()
+                        .setReadRequest(ReadRequest.newBuilder().addQueries(query))
+                        .build()));
+        cluster.runFor(1_000);
+
+        assertThat(replies)
+                .flatMap(reply -> reply.envelope().getReadReply().getResultsList())
+                .map(ReadResult::getStatus)
+                .containsExactly(ReadResult.Status.UNAVAILABLE);
     }
 
     private static void damagePayoutRow(Machine node, String key) {

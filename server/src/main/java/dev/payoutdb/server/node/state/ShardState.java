@@ -154,7 +154,7 @@ public final class ShardState implements StateView {
 
     @Override
     public boolean areClaimsComplete() {
-        return !reloading && ledgers.areAllClaimsRebuilt();
+        return !reloading && !repairing && ledgers.areAllClaimsRebuilt();
     }
 
     @Override
