@@ -391,5 +391,5 @@ Each range was new, and a seed repeats only on its commit.
 | Seed | Failure | What we know |
 |---|---|---|
 | 3047146, 4010906 | No shard's fence could be confirmed within 60 s | Fixed in `f906030`. Witnesses were admitted too late after a restore or a forced failover. |
-| 4062659 | A shard did not pay a key within 60 s | Open. It reread two providers' logs at 10 receipts a page. We did not trace why it repeats passes. |
-| 4097380 | A node with another cluster's disk replied to a read, with `TOKEN_NOT_REACHED` and no data | Open. Two witnesses had that cluster's disks at different times. We infer that a replayed old packet of one, with the other's answer, made the quorum that confirms a node's history. Counting only replies to the node's own recent queries should fix it. |
+| 4062659 | A shard did not pay a key within 60 s | [Fixed](bugs/preview-delays-a-forced-recovery.md) in 0.5.0. It reread two providers' logs at 10 receipts a page. |
+| 4097380 | A node with another cluster's disk replied to a read, with `TOKEN_NOT_REACHED` and no data | [Fixed](bugs/history-confirmed-by-a-delayed-message.md) in 0.5.0. Two witnesses had that cluster's disks at different times. We infer that a replayed old packet of one, with the other's answer, made the quorum that confirms a node's history. Counting only replies to the node's own recent queries should fix it. |

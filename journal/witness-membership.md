@@ -32,6 +32,9 @@ The coordinators' record of a shard has a **membership**: a store ID, an incarna
 A first draft registered the witnesses one by one as they answered. A crash after the first registration would have left two intact witnesses that counted as empty, so a
 primary now starts with all the witnesses that it has sealed.
 
+The registration also delayed the admission of a forced epoch's witnesses until just after its first commit, so a power cut at that moment left no seal quorum.
+`ForcedFailoverTest.survivesAPowerCutBeforeAWholeGapIsApplied` found that. A forced epoch now commits nothing until two witnesses are admitted.
+
 ## Costs and limits
 
 - A restarted witness counts one coordinator write later, and not while the primary reaches no coordinator quorum. A promotion with unchanged witnesses has no extra step.

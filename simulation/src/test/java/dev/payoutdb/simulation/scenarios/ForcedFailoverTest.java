@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
@@ -323,6 +324,25 @@ class ForcedFailoverTest extends ForcedScenario {
         survey.remove();
         assertNoPromotion();
         confirmAndSignOff();
+    }
+
+    @SeededTest
+    void abandonsThePreviewOfALongReceiptLogOnceTheFenceIsConfirmed(long seed) {
+        int receiptCount = 200;
+        start(seed, new ClusterConfig().setOneRegionWitnesses().setBankPageSize(1));
+        awaitReceipts(writePayouts(receiptCount));
+        cluster.runFor(TIMEOUT_MS);
+        loseEast();
+        List<Packet> reads = recordPackets(packet -> {
+            ReceiptScan scan = packet.envelope().getReceiptRead().getScan();
+            return scan.getIncludeClaimedKeys() && !scan.getPeriodic();
+        });
+        forceFailover();
+        runUntil("the preview has begun", () -> !reads.isEmpty());
+
+        confirmAndSignOff(0);
+
+        assertThat(reads).hasSizeBetween(receiptCount, receiptCount * 3 / 2);
     }
 
     /** Leaves the nodes of east stopped, with discarded records that reach beyond the end of the new log. */

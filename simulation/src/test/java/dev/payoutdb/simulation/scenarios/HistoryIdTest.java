@@ -46,6 +46,38 @@ class HistoryIdTest extends Scenario {
     }
 
     @SeededTest
+    void takesNoDelayedMessageOfAnEarlierDiskForAConfirmation(long seed) {
+        start(seed);
+        Session session = createSession();
+        String key = write(session, createRequest());
+        Rehearsal rehearsal = new Rehearsal(seed, cluster);
+        Machine central = getWitness(Site.CENTRAL);
+        Machine west = getWitness(Site.WEST);
+        standby.installForeignDisk(rehearsal.copyDisk(standby.getName()));
+        standby.start();
+        central.installForeignDisk(rehearsal.copyDisk(central.getName()));
+        central.start();
+        cluster.runFor(2_000);
+        List<Packet> statuses = recordPackets(
+                matchFrom(central, MessageCase.WITNESS_STATUS).and(matchTo(standby, MessageCase.WITNESS_STATUS)));
+        runUntil("the foreign witness answers", () -> !statuses.isEmpty());
+        Packet delayed = statuses.getFirst();
+        central.replaceIfForeign();
+        cluster.runFor(3_000);
+        west.installForeignDisk(rehearsal.copyDisk(west.getName()));
+        west.start();
+        network.dropPackets(matchFrom(central, MessageCase.WITNESS_STATUS).and(packet -> !packet.equals(delayed)));
+        cluster.runFor(2_000);
+        cluster.getNodes(0).stream().filter(node -> !node.equals(standby)).forEach(Machine::crash);
+        cluster.runFor(3_000);
+
+        network.route(delayed);
+        cluster.runFor(100);
+
+        assertRefused(tryRead(session, key, NO_BUDGET));
+    }
+
+    @SeededTest
     void sealsWithoutAWitnessThatHasARehearsalsDisk(long seed) {
         start(seed);
         stallReplication();

@@ -22,6 +22,8 @@ final class JournalVerifier {
     /** The address of the next entry or segment to verify. */
     private long nextAddress;
 
+    private boolean passStarted;
+
     /** Creates a verifier for {@code logs}, which is a live view of the store's logs. */
     JournalVerifier(EventLoop loop, JournalShardLog.Context context, Collection<JournalShardLog> logs) {
         this.loop = loop;
@@ -33,6 +35,12 @@ final class JournalVerifier {
     }
 
     void verifyNext(int maxBytes, Consumer<VerificationStep> onDone) {
+        if (!passStarted) {
+            // The writer may have written more than is known to be durable, and the pass must cover that too.
+            passStarted = true;
+            journal.sync(() -> verifyNext(maxBytes, onDone));
+            return;
+        }
         nextAddress = Math.max(nextAddress, segments.getOldest().getStartAddress());
         if (nextAddress >= journal.getDurableAddress()) {
             finishPass(0, onDone);
@@ -57,6 +65,7 @@ final class JournalVerifier {
     /** Verifies the derived files, which need no peer for their repair. */
     private void finishPass(long byteCount, Consumer<VerificationStep> onDone) {
         nextAddress = 0;
+        passStarted = false;
         long baseSalt = segments.getNewest().getHeader().getBaseSalt();
         List<String> damagedNames = new ArrayList<>();
         Runnable verifyFiles = () -> {

@@ -251,6 +251,29 @@ class JournalDamageTest {
         return chunks;
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void passCoversASegmentThatIsWrittenAndNotYetKnownToBeDurable(long seed) {
+        writeHistory(seed);
+        loop.runUntilIdle();
+        String newest = disk.listSegments().getLast();
+        store.getLog(SHARD_COUNT).setMetadata(ByteString.copyFrom(new byte[segmentBytes]));
+        store.getLog(SHARD_COUNT).setMetadata(ByteString.copyFromUtf8("next segment"));
+        store.sync(() -> {});
+        while (disk.listSegments().getLast().equals(newest)) {
+            assertThat(loop.runStep()).isTrue();
+        }
+        disk.getContent(disk.listSegments().getLast())[0] ^= 1;
+
+        List<VerificationStep> steps = new ArrayList<>();
+        do {
+            store.verifyNext(Integer.MAX_VALUE, steps::add);
+            loop.runUntilIdle();
+        } while (!steps.getLast().passComplete());
+
+        assertThat(store.getDamageCount()).isPositive();
+    }
+
     private void runVerificationPass() {
         List<VerificationStep> steps = new ArrayList<>();
         do {

@@ -48,6 +48,7 @@ public final class WitnessLink {
     private long incarnation;
     private long readmitPosition;
     private boolean readmitted;
+    private boolean empty = true;
     /** Whether the witness lacks this log's base, and so can take none of its chunks. */
     private boolean behindBase;
 
@@ -91,6 +92,11 @@ public final class WitnessLink {
 
     boolean isFenced() {
         return fenced || (hasReplied && !isRegistered() && registration.isRefused());
+    }
+
+    /** Returns whether the witness would count as empty in a seal. */
+    boolean isEmpty() {
+        return empty;
     }
 
     WitnessMember getMember() {
@@ -244,6 +250,7 @@ public final class WitnessLink {
             readmitPosition = context.getLog().getEnd().getPosition();
         }
         readmitted = reply.getReadmitted();
+        empty = reply.getEmpty();
         confirmedRound = Math.max(confirmedRound, reply.getRound());
         if (reply.getResult() == Result.ACCEPTED) {
             matchedPosition = Math.max(matchedPosition, reply.getMatchedPosition());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogSummary;
@@ -338,7 +339,17 @@ public final class WitnessQuorum {
         onRoundConfirmed.run();
     }
 
+    /** Until two witnesses of a forced epoch are admitted, no seal could find what it commits. */
+    private boolean awaitsAdmissions() {
+        return context.getLog().getCommittedPosition() < epochStartPosition
+                && EpochStarts.skipsSealQuorum(leadership.epochStart())
+                && links.stream().filter(link -> !link.isEmpty()).count() < 2;
+    }
+
     private void advanceCommit() {
+        if (awaitsAdmissions()) {
+            return;
+        }
         long evidencePosition = Math.min(durablePosition, getQuorumValue(WitnessLink::getCountedPosition));
         long bodyPosition = chunksAwaitingBodies.isEmpty() ? Long.MAX_VALUE : chunksAwaitingBodies.first() - 1;
         if (bodyPosition < evidencePosition) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -83,7 +84,12 @@ final class ForcedRecovery {
                 .toList();
         if (!unread.isEmpty() || (!previewed && !ledgers.stream().allMatch(Ledger::areReceiptsRead))) {
             running = true;
-            scanBanks(banks, isComplete -> {
+            // A scan that began too early only previews, and must not delay the one that counts by a whole pass.
+            BooleanSupplier isObsolete =
+                    () -> selectPastLag(unread, banks, nowMs).isEmpty()
+                            && !selectPastLag(listConfirmedUnread(), banks, context.getMonotonicMs())
+                                    .isEmpty();
+            scanBanks(banks, isObsolete, isComplete -> {
                 previewed |= isComplete;
                 finishStep(
                         isComplete && banks.containsAll(listBanks(ledgers))
@@ -141,11 +147,11 @@ final class ForcedRecovery {
     }
 
     /** Scans the log of each of {@code banks} in turn, and stops at the first that does not answer. */
-    private void scanBanks(List<String> banks, Consumer<Boolean> onFinished) {
+    private void scanBanks(List<String> banks, BooleanSupplier isObsolete, Consumer<Boolean> onFinished) {
         Consumer<Optional<ReceiptPage>> onScanned = lastPage -> {
             lastPage.ifPresent(page -> lastPages.put(banks.getFirst(), page));
             if (lastPage.isPresent() && banks.size() > 1) {
-                scanBanks(banks.subList(1, banks.size()), onFinished);
+                scanBanks(banks.subList(1, banks.size()), isObsolete, onFinished);
             } else {
                 onFinished.accept(lastPage.isPresent());
             }
@@ -153,7 +159,13 @@ final class ForcedRecovery {
         if (getForcedLedgers().stream().allMatch(ledger -> ledger.getStart().hasRestore())) {
             scans.scanNewReceipts(banks.getFirst(), false, onScanned);
         } else {
-            scans.scanAllReceipts(banks.getFirst(), onScanned);
+            scans.scanAllReceipts(
+                    banks.getFirst(),
+                    page -> {
+                        lastPages.put(banks.getFirst(), page);
+                        return isObsolete.getAsBoolean();
+                    },
+                    onScanned);
         }
     }
 }

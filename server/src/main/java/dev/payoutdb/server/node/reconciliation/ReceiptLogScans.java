@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Scans a provider's receipt log, and commits the cursor behind the consequences of each page.
@@ -65,16 +66,18 @@ final class ReceiptLogScans {
     void scanNewReceipts(String provider, boolean isPeriodic, Consumer<Optional<ReceiptPage>> onFinished) {
         ReceiptLogCursor cursor =
                 state.getUnexplainedReceipts().getProgress(provider).getCursor();
-        new Scan(provider, onFinished).start(cursor, isPeriodic);
+        new Scan(provider, _ -> false, onFinished).start(cursor, isPeriodic);
     }
 
-    /** As {@link #scanNewReceipts}, from the start of the log. */
-    void scanAllReceipts(String provider, Consumer<Optional<ReceiptPage>> onFinished) {
-        new Scan(provider, onFinished).start(ReceiptLogCursor.getDefaultInstance(), false);
+    /** As {@link #scanNewReceipts}, from the start of the log. It gives up after a page for which {@code isObsolete} holds. */
+    void scanAllReceipts(
+            String provider, Predicate<ReceiptPage> isObsolete, Consumer<Optional<ReceiptPage>> onFinished) {
+        new Scan(provider, isObsolete, onFinished).start(ReceiptLogCursor.getDefaultInstance(), false);
     }
 
     private final class Scan {
         private final String provider;
+        private final Predicate<ReceiptPage> isObsolete;
         private final Consumer<Optional<ReceiptPage>> onFinished;
         private Map<Integer, List<Receipt>> noticesByShard = new TreeMap<>();
         private ReceiptPage lastPage = ReceiptPage.getDefaultInstance();
@@ -82,7 +85,8 @@ final class ReceiptLogScans {
         /** The applied position at the start, or 0 if the scan may end at a page that was read before that. */
         private long startPosition;
 
-        Scan(String provider, Consumer<Optional<ReceiptPage>> onFinished) {
+        Scan(String provider, Predicate<ReceiptPage> isObsolete, Consumer<Optional<ReceiptPage>> onFinished) {
+            this.isObsolete = isObsolete;
             this.provider = provider;
             this.onFinished = onFinished;
         }
@@ -176,7 +180,11 @@ final class ReceiptLogScans {
             noticesByShard = new TreeMap<>();
             notices.deliverReceipts(pageNotices, () -> {
                 appendProgress(page);
-                continueScan.run();
+                if (isObsolete.test(page)) {
+                    onFinished.accept(Optional.empty());
+                } else {
+                    continueScan.run();
+                }
             });
         }
 

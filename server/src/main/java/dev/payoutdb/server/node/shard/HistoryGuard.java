@@ -18,6 +18,7 @@ import dev.payoutdb.server.protocol.DamageConditions;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,10 +35,21 @@ public final class HistoryGuard implements Network, StateListener {
     private static final int WITNESS_QUORUM = 2;
     private static final long OBSERVATION_LIFETIME_MS = 5_000;
 
+    /** Two witnesses confirm a history only together, and not one after the other has got another disk. */
+    private static final long REPLY_LIFETIME_MS = 1_000;
+
     private static final class Peer {
         final boolean isWitness;
         History history = Histories.EMPTY;
-        long observedAtMs;
+        long observedAtMs = ShardContext.NEVER_MS;
+
+        /** When each unanswered query to this witness was sent, by request ID. */
+        final Map<Long, Long> queryTimesMs = new HashMap<>();
+
+        /** The history in the reply to the newest answered query. Any other message may be a delayed one from another disk. */
+        History repliedHistory = Histories.EMPTY;
+
+        long queriedAtMs = ShardContext.NEVER_MS;
 
         Peer(boolean isWitness) {
             this.isWitness = isWitness;
@@ -151,11 +163,23 @@ public final class HistoryGuard implements Network, StateListener {
             environment.network().send(peer, envelope);
             return;
         }
+        if (envelope.hasWitnessQuery()) {
+            recordQuery(peer, envelope.getRequestId());
+        }
+        // Only an active primary announces itself, and two witnesses have accepted its history.
+        confirmed |= envelope.hasPrimaryAnnouncement();
         // Nodes learn whether this one is empty. A witness of another history must refuse an empty candidate too.
         History history = receiver.kind() == ProcessKind.NODE ? own : getExpectedHistory();
         environment
                 .network()
                 .send(peer, envelope.toBuilder().setHistory(history).build());
+    }
+
+    private void recordQuery(String witness, long requestId) {
+        long nowMs = environment.loop().monotonicMillis();
+        Map<Long, Long> timesMs = peers.computeIfAbsent(witness, _ -> new Peer(true)).queryTimesMs;
+        timesMs.values().removeIf(sentAtMs -> nowMs - sentAtMs > REPLY_LIFETIME_MS);
+        timesMs.put(requestId, nowMs);
     }
 
     @Override
@@ -176,15 +200,20 @@ public final class HistoryGuard implements Network, StateListener {
         Peer peer = peers.computeIfAbsent(peerName, _ -> new Peer(sender.kind() == ProcessKind.WITNESS));
         peer.history = envelope.getHistory();
         peer.observedAtMs = environment.loop().monotonicMillis();
+        Long queriedAtMs = envelope.hasWitnessStatus() ? peer.queryTimesMs.remove(envelope.getRequestId()) : null;
+        if (queriedAtMs != null && queriedAtMs >= peer.queriedAtMs) {
+            peer.queriedAtMs = queriedAtMs;
+            peer.repliedHistory = peer.history;
+        }
         if (envelope.hasPrimaryAnnouncement()) {
             announced = peer.history;
         }
         if (!Histories.areCompatible(getExpectedHistory(), peer.history)) {
-            confirmed &= countWitnesses(own, false) < WITNESS_QUORUM;
+            confirmed &= countIncompatibleWitnesses() < WITNESS_QUORUM;
             return false;
         }
         if (!confirmed) {
-            confirmed = envelope.hasPrimaryAnnouncement() || countWitnesses(own, true) >= WITNESS_QUORUM;
+            confirmed = envelope.hasPrimaryAnnouncement() || isConfirmedByWitnesses(own);
         }
         boolean carriesData = envelope.hasFetchReply() || envelope.hasSnapshotPage();
         return !carriesData || canCopyFrom(peer.history);
@@ -196,16 +225,27 @@ public final class HistoryGuard implements Network, StateListener {
             return true;
         }
         return Histories.isEmpty(announced)
-                ? countWitnesses(history, true) >= WITNESS_QUORUM
+                ? isConfirmedByWitnesses(history)
                 : Histories.areCompatible(announced, history);
     }
 
-    /** Counts the witnesses that have a history, and whose compatibility with {@code history} is {@code compatible}. */
-    private long countWitnesses(History history, boolean compatible) {
+    /** Returns whether two witnesses have named {@code history} in their replies to recent queries. */
+    private boolean isConfirmedByWitnesses(History history) {
+        long nowMs = environment.loop().monotonicMillis();
+        return peers.values().stream()
+                        .filter(peer -> nowMs - peer.queriedAtMs <= REPLY_LIFETIME_MS
+                                && !Histories.isEmpty(peer.repliedHistory)
+                                && Histories.areCompatible(history, peer.repliedHistory)
+                                && Histories.areCompatible(history, peer.history))
+                        .count()
+                >= WITNESS_QUORUM;
+    }
+
+    private long countIncompatibleWitnesses() {
         return peers.values().stream()
                 .filter(peer -> peer.isWitness
                         && !Histories.isEmpty(peer.history)
-                        && Histories.areCompatible(history, peer.history) == compatible)
+                        && !Histories.areCompatible(own, peer.history))
                 .count();
     }
 
@@ -215,7 +255,7 @@ public final class HistoryGuard implements Network, StateListener {
 
     private void reportConditions(Conditions.Sink sink) {
         boolean isForeign = !confirmed
-                && (countWitnesses(own, false) >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
+                && (countIncompatibleWitnesses() >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
         peers.forEach((name, peer) -> {
             if (!isRecent(peer) || Histories.areCompatible(own, peer.history)) {
                 return;
