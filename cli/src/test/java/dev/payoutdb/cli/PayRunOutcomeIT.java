@@ -55,10 +55,10 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     }
 
     private void followReplacementsOfARepeatedFile() throws Exception {
-        Path file = Files.writeString(
-                directory.resolve("wages.csv"),
-                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
-                        + "chain-1,worker,7.00,USD,011000015,5550199876,Zoe Example\n");
+        Path file = Files.writeString(directory.resolve("wages.csv"), """
+                idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
+                chain-1,worker,7.00,USD,011000015,5550199876,Zoe Example
+                """);
         runWhilePaused(() -> {
             runCommand(0, "pay", file.toString());
             client.openSession().cancelPayout("chain-1", "test");
