@@ -164,6 +164,9 @@ public final class FailureDetector {
         if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
+        if (survey.hasCurrentRecord() && !survey.listAwaitedGroups().isEmpty()) {
+            return Optional.of("it cannot tell yet which witness group is in use");
+        }
         if (survey.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
         }
@@ -241,12 +244,23 @@ public final class FailureDetector {
         if (plan == null && mayStartCandidacy) {
             plan = findAutomaticPlan(statuses);
         }
-        if (plan != null && survey.hasCurrentRecord() && preconditions.areMet(plan, statuses)) {
+        if (plan != null
+                && survey.hasCurrentRecord()
+                && (plan.isForced() || isWitnessGroupKnown())
+                && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
             catchUp.stop();
             challengedEpoch = survey.getHighestPromise().getEpoch();
             host.startElection(createInputs(plan, statuses));
         }
+    }
+
+    private boolean isWitnessGroupKnown() {
+        List<String> groups = survey.listAwaitedGroups();
+        if (!groups.isEmpty() && survey.getOtherGroupPollMs() >= WARNING_DELAY_MS) {
+            preconditions.reportAwaitedGroups(groups);
+        }
+        return groups.isEmpty();
     }
 
     private void warnBehindEvidence(LogSummary evidence) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.ReadCluster;
@@ -25,6 +26,9 @@ final class Survey {
     private static final long COORDINATOR_POLL_INTERVAL_MS = 250;
     private static final long COORDINATOR_MAX_AGE_MS = 2_000;
 
+    /** How long silent witness groups delay a candidacy if the coordinators' record is not known to be stale. */
+    private static final long OTHER_GROUP_TIMEOUT_MS = 10_000;
+
     private record Observation(WitnessStatus status, long askedAtMs) {}
 
     private final ShardContext context;
@@ -41,6 +45,11 @@ final class Survey {
 
     private long writeProbedAtMs = ShardContext.NEVER_MS;
     private long writeCompletedAtMs = ShardContext.NEVER_MS;
+    private final OtherWitnessGroups otherGroups;
+
+    /** Whether {@link #shardRecord} is from a witness, because the coordinators have lost it. */
+    private boolean isRecordRecovered;
+
     private long deposedEpoch;
     private long recordChangedAtMs = ShardContext.NEVER_MS;
 
@@ -49,11 +58,15 @@ final class Survey {
         this.context = context;
         this.scope = scope;
         this.onAnswer = onAnswer;
+        otherGroups = new OtherWitnessGroups(context, scope, this::observeOtherGroup);
     }
 
     /** Asks everyone once. */
     void poll() {
         context.getWitnesses(shardRecord.getWitnessGroup()).forEach(this::queryWitness);
+        if (isRecordStale() || isRecordRecovered) {
+            otherGroups.pollWitnesses(shardRecord.getWitnessGroup());
+        }
         if (context.getMonotonicMs() - coordinatorAskedAtMs >= COORDINATOR_POLL_INTERVAL_MS) {
             coordinatorAskedAtMs = context.getMonotonicMs();
             // A local read is tried first, because a quorum write crosses the sites twice.
@@ -149,11 +162,59 @@ final class Survey {
                 observations.clear();
             }
             shardRecord = record;
+            isRecordRecovered = false;
             recordChangedAtMs = context.getMonotonicMs();
         } else if (record.getGrant().getEpoch() == shardRecord.getGrant().getEpoch()
                 && Memberships.isNewer(record.getMembership(), shardRecord.getMembership())) {
             shardRecord = record;
         }
+    }
+
+    /** Returns whether the coordinators lack an epoch that was taken. A restored backup's epochs are of another history. */
+    private boolean isRecordStale() {
+        return hasRecentCoordinatorAnswer()
+                && getHighestEpoch() > shardRecord.getGrant().getEpoch()
+                && !context.getState().getHeader().hasRestoredFrom();
+    }
+
+    /** Follows a forced failover to {@code group} that the coordinators have forgotten. */
+    private void observeOtherGroup(String group, WitnessStatus status) {
+        long knownEpoch = getStatuses().stream()
+                .mapToLong(WitnessStatus::getForcedEpoch)
+                .reduce(shardRecord.getForcedEpoch(), Math::max);
+        if (status.getForcedEpoch() > knownEpoch
+                && status.getForcedEpoch() >= context.getState().getLedgers().getForcedEpoch()) {
+            observations.clear();
+            shardRecord = ShardRecord.newBuilder()
+                    .setGrant(status.getPromise())
+                    .setWitnessGroup(group)
+                    .setForcedEpoch(status.getForcedEpoch())
+                    .setMembership(status.getMembership())
+                    .build();
+            isRecordRecovered = true;
+        }
+    }
+
+    /**
+     * Returns the witness groups whose answer an unforced candidacy awaits, and asks them. A group that a forced failover
+     * abandoned looks like one after a power cut, and the record from before it can survive in one coordinator.
+     */
+    List<String> listAwaitedGroups() {
+        SealAssumption assumption = SealQuorum.findAssumption(getStatuses(), getForcedEpoch());
+        boolean isStale = isRecordStale() && !isRecordRecovered;
+        if (assumption == SealAssumption.NEW_HISTORY
+                || (assumption == SealAssumption.NO_ASSUMPTION && !isStale && !isRecordRecovered)) {
+            return List.of();
+        }
+        otherGroups.pollWitnesses(shardRecord.getWitnessGroup());
+        return isStale || getOtherGroupPollMs() < OTHER_GROUP_TIMEOUT_MS
+                ? otherGroups.listSilentGroups(shardRecord.getWitnessGroup())
+                : List.of();
+    }
+
+    /** Returns how long the other witness groups have been asked. */
+    long getOtherGroupPollMs() {
+        return otherGroups.getPollDurationMs();
     }
 
     /** Returns whether a coordinator answers, with a record that is not known to be stale. */

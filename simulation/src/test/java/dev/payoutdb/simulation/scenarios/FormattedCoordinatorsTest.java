@@ -1,0 +1,101 @@
+package dev.payoutdb.simulation.scenarios;
+
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.simulation.external.SimulatedEnsemble;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.simulation.runtime.Packet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Site;
+import java.util.List;
+
+/** The coordinators forget that a forced failover has moved the shard to the spare witnesses. */
+class FormattedCoordinatorsTest extends ForcedScenario {
+    /** Cuts the power of east, forces a failover, and returns a key that only the forced epoch has. */
+    private String forceFailoverAndWrite(long seed) {
+        startWithOneRegion(seed, 1);
+        cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+        forceFailover();
+        confirmAndSignOff();
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        cluster.runFor(1_000);
+        return key;
+    }
+
+    private void formatCoordinators(List<Machine> coordinators) {
+        for (Machine coordinator : coordinators) {
+            coordinator.destroy();
+            cluster.getEnsemble().setState(coordinator.getName(), new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
+        }
+        cluster.getMachines(ProcessKind.COORDINATOR).stream()
+                .filter(coordinator -> !coordinator.isRunning())
+                .forEach(Machine::start);
+    }
+
+    private void startEastWithoutWestNodes() {
+        cluster.getNodes(0).stream().filter(node -> node.getSite() == Site.WEST).forEach(Machine::crash);
+        List<Packet> oldSeals = recordPackets(packet -> packet.hasKind(MessageCase.SEAL)
+                && !packet.envelope().getSeal().getWitnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP));
+        cluster.getMachines(Site.EAST).stream().filter(machine -> !machine.isRunning()).forEach(Machine::start);
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(oldSeals).isEmpty();
+    }
+
+    private void assertForcedHistoryContinues(String key) {
+        cluster.healAll();
+        setBankConnected(true);
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
+    void keepsTheOldPrimaryFromSealingItsAbandonedWitnesses(long seed) {
+        String key = forceFailoverAndWrite(seed);
+        formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
+
+        startEastWithoutWestNodes();
+
+        assertForcedHistoryContinues(key);
+    }
+
+    @SeededTest
+    void distrustsASurvivingCoordinatorFromBeforeTheForcedFailover(long seed) {
+        String key = forceFailoverAndWrite(seed);
+        formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR).stream()
+                .filter(coordinator -> coordinator.getSite() != Site.EAST)
+                .toList());
+
+        startEastWithoutWestNodes();
+
+        assertForcedHistoryContinues(key);
+    }
+
+    @SeededTest
+    void takesNoEpochWhileTheSpareWitnessesAreSilent(long seed) {
+        String key = forceFailoverAndWrite(seed);
+        formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
+        cluster.findMachines(machine -> machine.getSpec().witnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP))
+                .forEach(Machine::crash);
+
+        startEastWithoutWestNodes();
+
+        assertThat(firstPrimary.listConditionCodes()).contains("candidacy_blocked");
+        assertForcedHistoryContinues(key);
+    }
+
+    @SeededTest
+    void failsOverOnTheSpareWitnessesWithoutASecondForce(long seed) {
+        String key = forceFailoverAndWrite(seed);
+        formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
+
+        awaitPromotionAfter(() -> cluster.getNodes(0).stream().filter(Machine::isRunning).forEach(Scenario::restart));
+
+        assertThat(getNewestLedger().isForced()).isFalse();
+        assertForcedHistoryContinues(key);
+    }
+}
