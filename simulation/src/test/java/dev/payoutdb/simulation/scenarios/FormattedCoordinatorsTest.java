@@ -1,15 +1,15 @@
 package dev.payoutdb.simulation.scenarios;
 
-import dev.payoutdb.core.proto.CoordinatorReply;
-import dev.payoutdb.simulation.external.SimulatedEnsemble;
-import dev.payoutdb.core.proto.Envelope.MessageCase;
-import dev.payoutdb.simulation.runtime.Packet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.external.SimulatedEnsemble;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 
@@ -31,7 +31,10 @@ class FormattedCoordinatorsTest extends ForcedScenario {
     private void formatCoordinators(List<Machine> coordinators) {
         for (Machine coordinator : coordinators) {
             coordinator.destroy();
-            cluster.getEnsemble().setState(coordinator.getName(), new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
+            cluster.getEnsemble()
+                    .setState(
+                            coordinator.getName(),
+                            new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
         }
         cluster.getMachines(ProcessKind.COORDINATOR).stream()
                 .filter(coordinator -> !coordinator.isRunning())
@@ -42,7 +45,9 @@ class FormattedCoordinatorsTest extends ForcedScenario {
         cluster.getNodes(0).stream().filter(node -> node.getSite() == Site.WEST).forEach(Machine::crash);
         List<Packet> oldSeals = recordPackets(packet -> packet.hasKind(MessageCase.SEAL)
                 && !packet.envelope().getSeal().getWitnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP));
-        cluster.getMachines(Site.EAST).stream().filter(machine -> !machine.isRunning()).forEach(Machine::start);
+        cluster.getMachines(Site.EAST).stream()
+                .filter(machine -> !machine.isRunning())
+                .forEach(Machine::start);
         cluster.runFor(TIMEOUT_MS);
         assertThat(oldSeals).isEmpty();
     }
@@ -93,7 +98,8 @@ class FormattedCoordinatorsTest extends ForcedScenario {
         String key = forceFailoverAndWrite(seed);
         formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
 
-        awaitPromotionAfter(() -> cluster.getNodes(0).stream().filter(Machine::isRunning).forEach(Scenario::restart));
+        awaitPromotionAfter(
+                () -> cluster.getNodes(0).stream().filter(Machine::isRunning).forEach(Scenario::restart));
 
         assertThat(getNewestLedger().isForced()).isFalse();
         assertForcedHistoryContinues(key);

@@ -47,10 +47,10 @@ final class CandidacyPreconditions {
 
     /** Reports the witness {@code groups} that a candidacy waits for. */
     void reportAwaitedGroups(List<String> groups) {
-            recordBlocker(
-                    "a forced failover that the coordinators have forgotten may have moved the shard to witness_group=%s, which does not answer"
-                            .formatted(String.join(" or ", groups)),
-                    "Start two witnesses of each such group. Force a failover only if they are lost for good.");
+        recordBlocker(
+                "a forced failover that the coordinators have forgotten may have moved the shard to witness_group=%s, which does not answer"
+                        .formatted(String.join(" or ", groups)),
+                "Start two witnesses of each such group. Force a failover only if they are lost for good.");
     }
 
     private void recordBlocker(String cause, String causeRemedy) {

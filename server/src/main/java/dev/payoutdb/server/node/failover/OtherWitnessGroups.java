@@ -49,7 +49,8 @@ final class OtherWitnessGroups {
             for (String witness : context.getWitnesses(group)) {
                 scope.request(
                         witness,
-                        context.createMessage().setWitnessQuery(WitnessQuery.newBuilder().setWitnessGroup(group)),
+                        context.createMessage()
+                                .setWitnessQuery(WitnessQuery.newBuilder().setWitnessGroup(group)),
                         MAX_AGE_MS,
                         reply -> {
                             answeredAtMs.merge(witness, nowMs, Math::max);

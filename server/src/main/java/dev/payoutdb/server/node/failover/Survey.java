@@ -1,9 +1,9 @@
 package dev.payoutdb.server.node.failover;
 
-import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
