@@ -11,9 +11,11 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.external.BankFaults;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +125,37 @@ class BankEchoTest extends ForcedScenario {
         bank.addLogEntry(createUnreadableResult(requests.getLast().getIdempotencyKey(), "last"));
 
         requests.forEach(request -> awaitPayout(request.getIdempotencyKey(), StoredPayout::getConflictOpen));
+    }
+
+    @Test
+    void appliesAReturnWithoutAnEchoToThePayoutOfItsReceipt() {
+        start(SEED, new ClusterConfig().setShardCount(2).setBankPageSize(2));
+        List<String> keys = IntStream.range(0, 5)
+                .mapToObj(index -> write(createSession(), clients.createRequest(index % 2, 0)))
+                .toList();
+        keys.forEach(key -> awaitState(key, PayoutState.PAID));
+
+        bank.addLogEntry(createReturnWithoutEcho(keys.get(0)).build());
+        bank.addLogEntry(createReturnWithoutEcho(keys.get(1)).build());
+        bank.addLogEntry(createReturnWithoutEcho(keys.get(2))
+                .setIdempotencyKey(keys.get(2))
+                .build());
+        bank.addLogEntry(
+                createReturnWithoutEcho(keys.get(3)).setLacksAmount(false).build());
+
+        for (String key : keys.subList(0, 3)) {
+            assertThat(Reissues.findRefusal(awaitPayout(key, StoredPayout::hasBankReturn)))
+                    .isEmpty();
+        }
+        assertThat(awaitPayout(keys.get(3), StoredPayout::getConflictOpen).getState())
+                .isEqualTo(PayoutState.PAID);
+        assertThat(readPayout(keys.get(4)).getState()).isEqualTo(PayoutState.PAID);
+    }
+
+    private Receipt.Builder createReturnWithoutEcho(String key) {
+        return createUnreadableResult("", "return-" + key).toBuilder()
+                .setReturnedReceiptId(requireNonNull(bank.findReceipt(key)).getReceiptId())
+                .setLacksAmount(true);
     }
 
     private static Receipt createUnreadableResult(String key, String receiptId) {

@@ -29,6 +29,10 @@ final class ProviderJson {
 
     private static final Set<String> ARRIVAL_RESULTS = Set.of("paid", "declined");
 
+    /** Any other field of a return may state an amount in the bank's own form. */
+    private static final Set<String> FIELDS_WITHOUT_AMOUNT =
+            Set.of("receipt_id", "result", "returned_receipt_id", "code", "received_at", "account_id");
+
     private ProviderJson() {}
 
     static byte[] encodeSubmission(List<ByteString> bodies, boolean includesMetadata) {
@@ -163,31 +167,40 @@ final class ProviderJson {
         }
     }
 
-    /** Reads the value at {@code offset} again, for its key, its receipt ID, its result and the presence of {@code replaces}. */
+    /** Reads the value at {@code offset} again, for its key, the fields of a receipt, and the presence of others. */
     private static Receipt readInvalidReceipt(byte[] json, int offset, String reason) throws IOException {
         String idempotencyKey = "";
-        String receiptId = "";
-        String result = "";
+        ReceiptFields fields = new ReceiptFields();
         boolean mayBeReplacement = false;
+        boolean hasAmount = false;
         try (JsonParser parser = MalformedJson.LENIENT_FACTORY.createParser(json, offset, json.length - offset)) {
             boolean isObject = json[offset] == '{' && parser.nextToken() == JsonToken.START_OBJECT;
             for (String name = isObject ? parser.nextFieldName() : null; name != null; name = parser.nextFieldName()) {
                 parser.nextToken();
                 if (name.equals("idempotency_key")) {
                     idempotencyKey = parser.getValueAsString("");
-                } else if (name.equals("receipt_id")) {
-                    receiptId = parser.getValueAsString("");
-                } else if (name.equals("result")) {
-                    result = Ascii.toLowerCase(parser.getValueAsString(""));
                 } else if (name.equals("replaces")) {
                     mayBeReplacement |= !parser.hasToken(JsonToken.VALUE_NULL);
+                } else if (!FIELDS_WITHOUT_AMOUNT.contains(name)) {
+                    hasAmount |= !parser.hasToken(JsonToken.VALUE_NULL);
                 }
-                parser.skipChildren();
+                fields.readField(name, parser);
             }
         }
-        return BankProvider.createInvalidReceipt(idempotencyKey, receiptId, mayBeReplacement, reason).toBuilder()
-                .setMayBeReturn(!ARRIVAL_RESULTS.contains(result))
-                .build();
+        Receipt.Builder receipt =
+                BankProvider.createInvalidReceipt(idempotencyKey, fields.receiptId, mayBeReplacement, reason)
+                        .toBuilder()
+                        .setMayBeReturn(!ARRIVAL_RESULTS.contains(fields.result));
+        if (fields.result.equals("returned")
+                && !fields.receiptId.isEmpty()
+                && !fields.returnedReceiptId.isEmpty()
+                && fields.returnedReceiptId.length() <= PayoutValidator.MAX_KEY_LENGTH) {
+            receipt.setReturnedReceiptId(fields.returnedReceiptId)
+                    .setCode(fields.code)
+                    .setLacksAmount(!hasAmount)
+                    .setInvalidReason("it returns receipt_id=%s, and %s".formatted(fields.returnedReceiptId, reason));
+        }
+        return receipt.build();
     }
 
     private static Receipt readReceipt(JsonParser parser) throws IOException, InvalidPayoutException {

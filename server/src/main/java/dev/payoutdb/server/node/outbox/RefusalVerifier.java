@@ -20,6 +20,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.PayoutReturns;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
@@ -369,6 +370,10 @@ final class RefusalVerifier {
         private void receivePage(ReceiptPage page, Iterator<List<String>> parts) {
             raiseFalseRefusalVersion(page.getFalseRefusalVersion());
             for (Receipt receipt : page.getReceiptsList()) {
+                if (PayoutReturns.isKeyless(receipt)) {
+                    // It is no arrival, and the lookup also has the receipt that it returns.
+                    continue;
+                }
                 String key = receipt.getIdempotencyKey();
                 foundKeys.add(key);
                 // A receipt with an unreadable or unknown key counts too, because it may be that of any member.

@@ -13,8 +13,10 @@ import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.PayoutReturns;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
+import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,11 @@ final class ReceiptLogScans {
     /** Owns the key of an invalid receipt, which names no account. No payout has this account ID. */
     private static final String NO_ACCOUNT = "";
 
+    /** A scan collects this many returns without a key for one search, unless it ends sooner. */
+    private static final int MAX_KEYLESS_RETURNS = 10_000;
+
     private final ShardContext context;
+    private final Scope scope;
     private final CommitLog commitLog;
     private final PayoutAppender appender;
     private final ReceiptReader reader;
@@ -45,6 +51,7 @@ final class ReceiptLogScans {
 
     ReceiptLogScans(
             ShardContext context,
+            Scope scope,
             CommitLog commitLog,
             PayoutAppender appender,
             ReceiptReader reader,
@@ -52,6 +59,7 @@ final class ReceiptLogScans {
             RestoreDetector restoreDetector,
             ReceiptNotices notices) {
         this.context = context;
+        this.scope = scope;
         this.commitLog = commitLog;
         this.appender = appender;
         this.reader = reader;
@@ -80,6 +88,7 @@ final class ReceiptLogScans {
         private final Predicate<ReceiptPage> isObsolete;
         private final Consumer<Optional<ReceiptPage>> onFinished;
         private Map<Integer, List<Receipt>> noticesByShard = new TreeMap<>();
+        private List<Receipt> keylessReturns = new ArrayList<>();
         private ReceiptPage lastPage = ReceiptPage.getDefaultInstance();
 
         /** The applied position at the start, or 0 if the scan may end at a page that was read before that. */
@@ -113,6 +122,15 @@ final class ReceiptLogScans {
             boolean hasUnknownRange = state.getLedgers().findOpenForced().isPresent();
             List<Receipt> ownReceipts = new ArrayList<>();
             for (Receipt receipt : receipts) {
+                if (PayoutReturns.isKeyless(receipt)) {
+                    // It is no arrival, so it proves no restore. One shard raises the alarm, in case none has its
+                    // payout.
+                    keylessReturns.add(receipt);
+                    if (shardMap.getClaimShard("") == context.shard()) {
+                        addNotice(context.shard(), receipt);
+                    }
+                    continue;
+                }
                 if (!receipt.getInvalidReason().isEmpty()) {
                     // It names no account, so it may be for a payout of this shard.
                     ownReceipts.add(receipt);
@@ -178,14 +196,33 @@ final class ReceiptLogScans {
             lastPage = page;
             Map<Integer, List<Receipt>> pageNotices = noticesByShard;
             noticesByShard = new TreeMap<>();
-            notices.deliverReceipts(pageNotices, () -> {
+            notices.deliverReceipts(
+                    pageNotices,
+                    () -> commitPage(page, () -> {
+                        if (isObsolete.test(page)) {
+                            onFinished.accept(Optional.empty());
+                        } else {
+                            continueScan.run();
+                        }
+                    }));
+        }
+
+        /** The cursor stays before a keyless return until its payout has been searched for. */
+        private void commitPage(ReceiptPage page, Runnable continueScan) {
+            if (keylessReturns.isEmpty()) {
                 appendProgress(page);
-                if (isObsolete.test(page)) {
-                    onFinished.accept(Optional.empty());
-                } else {
-                    continueScan.run();
-                }
-            });
+                continueScan.run();
+            } else if (!page.getNextCursor().isEmpty() && keylessReturns.size() < MAX_KEYLESS_RETURNS) {
+                continueScan.run();
+            } else {
+                List<Receipt> returns = keylessReturns;
+                keylessReturns = new ArrayList<>();
+                commitLog.awaitAllApplied(
+                        () -> new ReturnedPayoutSearch(context, scope, provider, returns).start(found -> {
+                            verifier.verifyLogPage(found);
+                            commitPage(page, continueScan);
+                        }));
+            }
         }
 
         private void appendProgress(ReceiptPage page) {

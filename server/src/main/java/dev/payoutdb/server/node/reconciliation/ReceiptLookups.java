@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.Ledger;
@@ -136,7 +137,7 @@ final class ReceiptLookups {
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
                 .filter(this::needsReceipt)
                 .filter(payout -> payout.getGapStatus() == GapStatus.UNRESOLVED || isSelected.test(payout))
-                .filter(payout -> !failedProviders.contains(getProvider(payout)))
+                .filter(payout -> !failedProviders.contains(getProvider(state, payout)))
                 .toList();
         if (payouts.isEmpty()) {
             scope.schedule(0, next);
@@ -158,8 +159,9 @@ final class ReceiptLookups {
             onFinished.run();
             return;
         }
-        String provider = getProvider(payouts.getFirst());
-        Predicate<StoredPayout> isOfProvider = payout -> getProvider(payout).equals(provider);
+        String provider = getProvider(state, payouts.getFirst());
+        Predicate<StoredPayout> isOfProvider =
+                payout -> getProvider(state, payout).equals(provider);
         lookUp(provider, payouts.stream().filter(isOfProvider).toList(), isComplete -> {
             if (!isComplete) {
                 failedProviders.add(provider);
@@ -168,7 +170,8 @@ final class ReceiptLookups {
         });
     }
 
-    private String getProvider(StoredPayout payout) {
+    /** Returns the provider that may have a receipt for {@code payout}. */
+    static String getProvider(ShardState state, StoredPayoutOrBuilder payout) {
         return state.getConfiguration().getProviderAt(Math.max(payout.getBatchPosition(), payout.getCommitPosition()));
     }
 

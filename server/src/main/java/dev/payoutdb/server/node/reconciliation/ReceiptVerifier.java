@@ -93,9 +93,7 @@ final class ReceiptVerifier {
             Receipt receipt = payout == null && forcedEpoch != 0 ? normalizeEcho(received) : received;
             boolean isBeingReconstructed =
                     forcedEpoch != 0 && appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0;
-            if ((payout != null || isBeingReconstructed)
-                    && receipt.getInvalidReason().isEmpty()
-                    && !receipt.getReturnedReceiptId().isEmpty()) {
+            if ((payout != null || isBeingReconstructed) && isUsableReturn(receipt, payout)) {
                 returns.add(receipt);
                 continue;
             }
@@ -156,6 +154,17 @@ final class ReceiptVerifier {
         }
     }
 
+    /** A return without an echo counts only for a receipt that its payout is known to have. */
+    private boolean isUsableReturn(Receipt receipt, @Nullable StoredPayoutOrBuilder payout) {
+        String returnedId = receipt.getReturnedReceiptId();
+        if (!receipt.getLacksAmount()) {
+            return receipt.getInvalidReason().isEmpty() && !returnedId.isEmpty();
+        }
+        Receipt unapplied = unappliedReceipts.get(receipt.getIdempotencyKey());
+        return (unapplied != null && unapplied.getReceiptId().equals(returnedId))
+                || (payout != null && PayoutReturns.hasReceipt(payout, returnedId));
+    }
+
     /** Applying the record decides whether the return is whole, because only then are the payout's receipts known. */
     private void appendReturn(Receipt receipt) {
         PayoutReturn returned = PayoutReturns.create(receipt);
@@ -175,6 +184,7 @@ final class ReceiptVerifier {
                     receipt.getInvalidReason().isEmpty() ? null : state.findPayoutView(receipt.getIdempotencyKey());
             if (payout != null
                     && payout.getReceiptId().isEmpty()
+                    && !receipt.getLacksAmount()
                     && !PayoutRules.isConflictRecorded(payout, receipt.getReceiptId())) {
                 outcome.addConflicts(ReceiptConflicts.createInvalid(receipt));
             }
@@ -188,7 +198,7 @@ final class ReceiptVerifier {
     private static Contradiction.@Nullable Builder verifyInvalid(
             Receipt receipt, @Nullable StoredPayoutOrBuilder payout, boolean hasUnknownRange) {
         boolean isRelevant = payout == null
-                ? hasUnknownRange
+                ? hasUnknownRange && !PayoutReturns.isKeyless(receipt)
                 : receipt.getMayBeReturn()
                         || payout.getReceiptId().isEmpty()
                         || !payout.getReceiptId().equals(receipt.getReceiptId());

@@ -80,7 +80,7 @@ public final class Reconciler implements StateListener {
         stores = new StoreCrossCheck(context, scope, reader, verifier, digests, isGatewayPulling);
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
-                new ReceiptLogScans(context, commitLog, appender, reader, verifier, restoreDetector, notices);
+                new ReceiptLogScans(context, scope, commitLog, appender, reader, verifier, restoreDetector, notices);
         logFollower = new ReceiptLogFollower(
                 context,
                 scope,

@@ -17,7 +17,8 @@ public final class PayoutReturns {
 
     public static PayoutReturn create(Receipt returned) {
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), returned.getBody());
-        return create(returned, echo.getAmountMinor(), echo.getCurrency());
+        PayoutReturn record = create(returned, echo.getAmountMinor(), echo.getCurrency());
+        return returned.getLacksAmount() ? record.toBuilder().clearPayment().build() : record;
     }
 
     static PayoutReturn create(UnexplainedReceipt finding) {
@@ -38,6 +39,17 @@ public final class PayoutReturns {
                         .setAmountMinor(amountMinor)
                         .setCurrency(currency))
                 .build();
+    }
+
+    /** Returns whether {@code receiptId} is the payout's receipt or one of its conflicting receipts. */
+    public static boolean hasReceipt(StoredPayoutOrBuilder payout, String receiptId) {
+        return payout.getReceiptId().equals(receiptId) || ResultTransitions.findConflictIndex(payout, receiptId) >= 0;
+    }
+
+    /** Returns whether {@code entry} is a return that only the ID of its receipt connects with a payout. */
+    public static boolean isKeyless(Receipt entry) {
+        return entry.getIdempotencyKey().isEmpty()
+                && !entry.getReturnedReceiptId().isEmpty();
     }
 
     /** Returns whether {@code returned} echoes the payment of {@code payout}. */

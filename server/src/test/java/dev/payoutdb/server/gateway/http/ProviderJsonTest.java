@@ -49,6 +49,16 @@ class ProviderJsonTest {
         assertThat(receipt.getMayBeReplacement()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"received_at, true", "idempotency_key, true", "amount_minor, false", "returned_value, false"})
+    void readsAReturnWithoutAnEcho(String extraField, boolean expectedLacksAmount) {
+        Receipt receipt = decodeBetweenValidReceipts("""
+                {"receipt_id": "r2", "result": "returned", "returned_receipt_id": "r1", "code": "R02", "%s": "1"}""".formatted(extraField));
+        assertThat(receipt.getReturnedReceiptId()).isEqualTo("r1");
+        assertThat(receipt.getCode()).isEqualTo("R02");
+        assertThat(receipt.getLacksAmount()).isEqualTo(expectedLacksAmount);
+    }
+
     @Test
     void readsTheCodesOfDeclinesAndReturns() {
         ReadResult.Page page = (ReadResult.Page) decodePage("{\"data\": [%s, %s]}"

@@ -1,0 +1,83 @@
+package dev.payoutdb.server.node.reconciliation;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.IndexEntry;
+import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the payouts of returns that name no key. No index has receipt IDs, so it reads every payout of the shard. See
+ * journal/bugs/return-without-echo.md.
+ */
+final class ReturnedPayoutSearch {
+    private static final int SLICE_PAYOUTS = 500;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final ShardState state;
+    private final List<String> bank;
+    private final List<Receipt> returns;
+    private final Set<String> returnedIds;
+    private final long endPosition;
+    private final SetMultimap<String, String> keysByReceiptId = LinkedHashMultimap.create();
+
+    ReturnedPayoutSearch(ShardContext context, Scope scope, String provider, List<Receipt> returns) {
+        this.context = context;
+        this.scope = scope;
+        this.returns = returns;
+        state = context.getState();
+        bank = state.getConfiguration().listSameBank(provider);
+        returnedIds = returns.stream().map(Receipt::getReturnedReceiptId).collect(Collectors.toSet());
+        endPosition = state.getApplied().getPosition();
+    }
+
+    /** Gives {@code onFinished} each return whose receipt exactly one payout has, with that payout's key. */
+    void start(Consumer<List<Receipt>> onFinished) {
+        readSlice(0, onFinished);
+    }
+
+    private void readSlice(long afterPosition, Consumer<List<Receipt>> onFinished) {
+        List<IndexEntry> entries = state.scanPositions(afterPosition, endPosition, SLICE_PAYOUTS);
+        if (entries.isEmpty()) {
+            onFinished.accept(returns.stream().flatMap(this::addKey).toList());
+            return;
+        }
+        List<String> keys = Lists.transform(entries, IndexEntry::idempotencyKey);
+        ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
+            keys.forEach(key -> recordMatches(state.getPayoutView(key)));
+            scope.schedule(1, () -> readSlice(entries.getLast().position(), onFinished));
+        }));
+    }
+
+    /** Two banks may use the same receipt ID. */
+    private void recordMatches(StoredPayoutOrBuilder payout) {
+        if (bank.contains(ReceiptLookups.getProvider(state, payout))) {
+            Stream.concat(
+                            Stream.of(payout.getReceiptId()),
+                            payout.getConflictingReceiptsList().stream().map(ConflictingReceipt::getReceiptId))
+                    .filter(returnedIds::contains)
+                    .forEach(receiptId ->
+                            keysByReceiptId.put(receiptId, payout.getEvidence().getIdempotencyKey()));
+        }
+    }
+
+    private Stream<Receipt> addKey(Receipt returned) {
+        Set<String> keys = keysByReceiptId.get(returned.getReturnedReceiptId());
+        return keys.size() == 1
+                ? keys.stream()
+                        .map(key -> returned.toBuilder().setIdempotencyKey(key).build())
+                : Stream.empty();
+    }
+}
