@@ -309,8 +309,8 @@ class WitnessQuorumTest extends EvidenceOnlyScenario {
         network.removeAllFilters();
         PacketFilter pages = network.holdPackets(matchFrom(getWitness(Site.EAST), MessageCase.CHUNK_PAGE));
         awaitMatch(pages);
-        PacketFilter offers = network.holdPackets(matchTo(westReplica, MessageCase.SWITCHOVER_OFFER));
-        operator.switchOver(0, westReplica.getName());
+        PacketFilter offers = network.holdPackets(matchTo(eastReplica, MessageCase.SWITCHOVER_OFFER));
+        operator.switchOver(0, eastReplica.getName());
         awaitMatch(offers);
         cluster.runFor(200);
         stallReplication();
