@@ -30,6 +30,8 @@ class InputRulesIT extends AbstractCommandTest {
         checkRewrittenAccountId();
         checkRewrittenKeys();
         checkAddedRows();
+        checkFileThatLaterFileHasPaid();
+        checkKeyBuiltFromRewrittenAccountId();
         checkUnmappedKeyColumn();
         checkMarkedReplacedKey();
     }
@@ -140,6 +142,23 @@ class InputRulesIT extends AbstractCommandTest {
         assertThat(runCommand(0, "pay", path.toString(), "--pay-run=september", "--add-rows")
                         .output())
                 .contains("1 new, 3 replayed");
+    }
+
+    private void checkFileThatLaterFileHasPaid() throws IOException {
+        client.openSession().openPayRun("november").registerKeys(List.of("november:00533"), false);
+        String text = HEADER.replace("idempotency_key,", "") + "00533,9.50,USD,011000015,5550533,Ann\n";
+        Path path = Files.writeString(directory.resolve("november.csv"), text.replace("00533", "533"));
+        runCommand(0, "pay", path.toString(), "--pay-run=november", "--add-rows");
+        Files.writeString(path, text);
+        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=november").errorOutput())
+                .contains("key november:533 has paid");
+    }
+
+    private void checkKeyBuiltFromRewrittenAccountId() throws IOException {
+        runCommand(0, "pay", writePayroll("acme-00644,00644,9.50,USD,011000015,123,Ann\n"));
+        assertThat(runCommand(5, "pay", writePayroll("acme-644,644,9.50,USD,011000015,123,Ann\n"))
+                        .errorOutput())
+                .contains("key acme-00644 has paid");
     }
 
     private void checkUnmappedKeyColumn() throws IOException {

@@ -8,6 +8,10 @@ import com.google.common.collect.Iterables;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.topology.ShardMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -22,6 +26,7 @@ class PayRunManifestIT extends AbstractCommandTest {
         resumeInterruptedRegistration();
         adoptRunWithoutManifest();
         refuseRewrittenKeysOfAFile();
+        payOwnKeysWhileOtherShardIsDown();
     }
 
     private void raceTwoSpellings() throws Exception {
@@ -78,6 +83,20 @@ class PayRunManifestIT extends AbstractCommandTest {
                 .isFalse();
         assertThat(registerKeys("own-keys", List.of("00982", "555001")).accepted())
                 .isTrue();
+    }
+
+    private void payOwnKeysWhileOtherShardIsDown() throws IOException {
+        Path path = Files.writeString(
+                directory.resolve("payroll.csv"),
+                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
+                        + String.join("", createKeys("acme-%1$d,w%1$d,9.50,USD,011000015,555%1$d,Worker\n", 40)));
+        String payRunId = createKeys("run%d", 100).stream()
+                .filter(id -> new ShardMap(2).getClaimShard(id) == 0)
+                .findFirst()
+                .orElseThrow();
+        cluster.kill(IntStream.range(0, 5).mapToObj("node-1-%d"::formatted).toArray(String[]::new));
+        CommandRun run = runCommand(6, "pay", path.toString(), "--pay-run=" + payRunId, "--retry-timeout=3", "--json");
+        assertThat(run.parseJson().at("/counts/new").asInt()).isPositive();
     }
 
     private ManifestResult registerKeys(String payRunId, Iterable<String> keys) {

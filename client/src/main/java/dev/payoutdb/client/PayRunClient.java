@@ -30,6 +30,16 @@ public final class PayRunClient {
         return new ManifestRegistration(executor, tokens, path, keys).registerKeys(addKeys);
     }
 
+    /** Returns how many files have added keys to the run's manifest. */
+    public int countKeySets() {
+        return executor.execute(
+                        new ApiRequest(ApiRequest.Kind.READ, path + "/manifest", null),
+                        tokens,
+                        ManifestRegistration.Manifest.class)
+                .keySets()
+                .size();
+    }
+
     /** Returns the run's current sums. It fails with {@code not_found} for an unknown run, and if a shard is unavailable. */
     public PayRun getSummary() {
         return executor.execute(new ApiRequest(ApiRequest.Kind.READ, path, null), tokens, PayRun.class);

@@ -114,8 +114,14 @@ final class Auditor {
         while (!unsettledKeys.isEmpty()) {
             boolean isLastRound = System.nanoTime() - deadlineNanos >= 0;
             lookUpReceipts(
-                    keys, splitKeys(unsettledKeys, records -> records.isReceiptMissing() || records.isReturnMissing()));
-            for (List<String> batch : splitKeys(unsettledKeys, KeyRecords::isPayoutBehind)) {
+                    keys,
+                    splitKeys(
+                            unsettledKeys,
+                            records -> records.isReceiptMissing()
+                                    || records.isReturnMissing()
+                                    || records.mayBeInFlight()));
+            for (List<String> batch :
+                    splitKeys(unsettledKeys, records -> records.isPayoutBehind() || records.mayBeInFlight())) {
                 sources.lookUpPayouts(batch).forEach(payout -> requireNonNull(keys.get(payout.key())).payout = payout);
             }
             // A payout is committed before it is sent, so a current read that lacks it is final.
@@ -153,7 +159,10 @@ final class Auditor {
 
     private static List<KeyRecords> selectUnsettled(Collection<KeyRecords> keys) {
         return keys.stream()
-                .filter(records -> records.isPayoutBehind() || records.isReceiptMissing() || records.isReturnMissing())
+                .filter(records -> records.isPayoutBehind()
+                        || records.isReceiptMissing()
+                        || records.isReturnMissing()
+                        || records.mayBeInFlight())
                 .toList();
     }
 

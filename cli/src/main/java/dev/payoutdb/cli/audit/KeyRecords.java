@@ -63,6 +63,11 @@ final class KeyRecords {
                         || (bankReturn != null && payout.state() == PayoutState.PAID));
     }
 
+    /** Returns whether the payout may be in a request that a slow bank has not answered yet. */
+    boolean mayBeInFlight() {
+        return receipts.isEmpty() && payout != null && payout.state() == PayoutState.UNCERTAIN;
+    }
+
     /** Returns whether the payout has recorded a return that the log, when it was read, did not show. */
     boolean isReturnMissing() {
         return payout != null && payout.isReturn() && bankReturn == null;

@@ -17,14 +17,13 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the rows that {@code --add-rows} would add with the run's payouts by payee and amount, because their keys may be rewritten
+ * Compares the new rows of a run that has several files with its payouts by payee and amount, because keys may be rewritten
  * in any way. A payout whose key the file also has is not a candidate: that file lists both wages.
  */
 final class AddedRows implements Closeable {
@@ -73,33 +72,17 @@ final class AddedRows implements Closeable {
         entries = new SpillPartitions<>(2L * Criterion.values().length * rowCount, new EntryCodec());
     }
 
-    /** Adds each row of {@code newKeyIndexes} that may repeat a payout of the run to {@code problems}. It needs every shard. */
-    void checkRows(Payroll payroll, BitSet newKeyIndexes, RowProblems problems) throws IOException {
-        List<String> derivedKeys = new ArrayList<>();
-        Iterator<PayrollRow> rows = payroll.streamRows().iterator();
-        for (int index = 0; rows.hasNext(); index++) {
-            PayrollRow row = rows.next();
-            PayoutRequest request = row.request();
-            boolean isAdded = newKeyIndexes.get(index) && request.replaces() == null;
-            addWage(
-                    new Wage(
-                            request.idempotencyKey(),
-                            request.accountId(),
-                            request.amountMinor(),
-                            request.currency(),
-                            request.destination()),
-                    isAdded ? Source.ADDED_ROW : Source.KNOWN_ROW,
-                    row.rowNumber());
-            if (isAdded) {
-                derivedKeys.addAll(listDerivedKeys(request));
-            }
-            if (derivedKeys.size() >= LOOKUP_BATCH_SIZE || !rows.hasNext()) {
-                // Release 0.3.0 and a restore leave payouts that have the run's keys, and are in no run.
-                PayoutLookup.findPayouts(client, derivedKeys).values().stream()
-                        .filter(payout -> !payRun.equals(payout.payRunId()))
-                        .forEach(this::addPayout);
-                derivedKeys.clear();
-            }
+    /** Adds each row that has no payout, and may repeat one of the run, to {@code problems}. It needs every shard. */
+    void checkRows(Payroll payroll, RowProblems problems) throws IOException {
+        boolean hasAddedRow = false;
+        payroll.rewindRows();
+        for (List<PayrollRow> rows = payroll.readRows(LOOKUP_BATCH_SIZE);
+                !rows.isEmpty();
+                rows = payroll.readRows(LOOKUP_BATCH_SIZE)) {
+            hasAddedRow |= addRows(rows);
+        }
+        if (!hasAddedRow) {
+            return;
         }
         try {
             client.openSession().openPayRun(payRun).listPayouts(null).stream().forEach(this::addPayout);
@@ -113,6 +96,36 @@ final class AddedRows implements Closeable {
                     .values()
                     .forEach(group -> checkGroup(group, refusedRowNumbers, problems));
         }
+    }
+
+    /** Returns whether any of {@code rows} would create a payout that is no replacement. */
+    private boolean addRows(List<PayrollRow> rows) {
+        Set<String> storedKeys = PayoutLookup.findPayouts(
+                        client,
+                        rows.stream().map(row -> row.request().idempotencyKey()).toList())
+                .keySet();
+        List<String> derivedKeys = new ArrayList<>();
+        for (PayrollRow row : rows) {
+            PayoutRequest request = row.request();
+            boolean isAdded = !storedKeys.contains(request.idempotencyKey()) && request.replaces() == null;
+            addWage(
+                    new Wage(
+                            request.idempotencyKey(),
+                            request.accountId(),
+                            request.amountMinor(),
+                            request.currency(),
+                            request.destination()),
+                    isAdded ? Source.ADDED_ROW : Source.KNOWN_ROW,
+                    row.rowNumber());
+            if (isAdded) {
+                derivedKeys.addAll(listDerivedKeys(request));
+            }
+        }
+        // Release 0.3.0 and a restore leave payouts that have the run's keys, and are in no run.
+        PayoutLookup.findPayouts(client, derivedKeys).values().stream()
+                .filter(payout -> !payRun.equals(payout.payRunId()))
+                .forEach(this::addPayout);
+        return !derivedKeys.isEmpty();
     }
 
     private List<String> listDerivedKeys(PayoutRequest request) {

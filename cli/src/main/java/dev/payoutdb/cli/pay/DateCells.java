@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -36,7 +37,17 @@ final class DateCells {
 
     private static final long MAX_YEAR_FIRST_DISTANCE_DAYS = 1_000;
 
+    private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
+    private static final Pattern SERIAL_DATE = Pattern.compile("[3-6]\\d{4}");
+
     private DateCells() {}
+
+    /** Reads the number that a spreadsheet saves for a date without a format. */
+    static Optional<LocalDate> parseSerialDate(String cell) {
+        return SERIAL_DATE.matcher(cell).matches()
+                ? Optional.of(SPREADSHEET_EPOCH.plusDays(Integer.parseInt(cell)))
+                : Optional.empty();
+    }
 
     /** Returns every reading of the whole {@code cell}, which may end in a time of day. A date without a year has none. */
     static List<LocalDate> listReadings(String cell, LocalDate today) {
@@ -45,6 +56,7 @@ final class DateCells {
                 .replaceAll("");
         String text = SEPARATORS.matcher(date).replaceAll(" ").strip();
         List<LocalDate> readings = parseDates(text, FORMATS);
+        parseSerialDate(cell).ifPresent(readings::add);
         long minDistance = readings.stream()
                 .mapToLong(reading -> Math.abs(ChronoUnit.DAYS.between(today, reading)))
                 .min()

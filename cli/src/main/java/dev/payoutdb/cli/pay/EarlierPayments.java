@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.pay;
 
+import com.google.common.collect.Sets;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.Listing;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,8 @@ final class EarlierPayments {
     private static final int HISTORY_LENGTH = 24;
 
     private static final int BATCH_SIZE = 1_000;
-    private static final int CONCURRENCY = 32;
+    private static final int CONCURRENT_BATCH_COUNT = 4;
+    private static final int CONCURRENT_READ_COUNT = 16;
     private static final String INVALID_ROW_CODE = "invalid_row";
 
     private record StoredPayout(Payout payout, IdentifierSpelling key) {
@@ -95,34 +98,50 @@ final class EarlierPayments {
     }
 
     /**
+     * Returns the keys that a formula would have built from other spellings of the account ID. A rewritten column shows in any sampled
+     * row, so these keys decide nothing while their shard is unavailable.
+     */
+    private Set<String> listKeysOfRewrittenAccount(PayrollRow row) {
+        String key = row.request().idempotencyKey();
+        String accountId = row.request().accountId();
+        int index = key.lastIndexOf(accountId);
+        if (derivesKeys || index < 0 || !needsHistory(row) || IdentifierSpelling.isPlain(accountId)) {
+            return Set.of();
+        }
+        return IdentifierSpelling.listAlternatives(accountId).stream()
+                .map(spelling -> key.substring(0, index) + spelling + key.substring(index + accountId.length()))
+                .collect(Collectors.toSet());
+    }
+
+    /**
      * Adds the invalid rows to {@code problems}. Without a {@code client}, it assumes that no payout is stored. A row whose shard does
      * not answer stays unchecked, so that it holds back no other shard's rows.
      */
     void checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems)
             throws IOException, InterruptedException {
         payroll.rewindRows();
-        for (List<PayrollRow> rows = payroll.readRows(BATCH_SIZE);
-                !rows.isEmpty();
-                rows = payroll.readRows(BATCH_SIZE)) {
-            Map<Long, Problem> errors = client == null ? Map.of() : checkRows(client, rows);
-            if (client != null && errors.values().stream().anyMatch(Problem::isUnanswered)) {
-                // The client now prefers another router.
-                errors = checkRows(client, rows);
-                if (errors.values().stream().anyMatch(Problem::isUnanswered)) {
-                    return;
-                }
-            }
-            for (PayrollRow row : rows) {
-                Problem error = errors.get(row.rowNumber());
-                String cause = client == null
-                        ? row.creationRefusal()
-                        : error != null && error.code().equals(INVALID_ROW_CODE) ? error.detail() : null;
-                if (cause != null) {
-                    problems.add(new RowProblems.RowProblem(
-                            row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
-                }
-            }
-        }
+        AtomicBoolean isUnreachable = new AtomicBoolean();
+        Tasks.processBatches(
+                () -> isUnreachable.get() ? List.of() : payroll.readRows(BATCH_SIZE), CONCURRENT_BATCH_COUNT, rows -> {
+                    Map<Long, Problem> errors = client == null ? Map.of() : checkRows(client, rows);
+                    if (client != null && errors.values().stream().anyMatch(Problem::isUnanswered)) {
+                        // The client now prefers another router.
+                        errors = checkRows(client, rows);
+                        if (errors.values().stream().anyMatch(Problem::isUnanswered)) {
+                            isUnreachable.set(true);
+                        }
+                    }
+                    for (PayrollRow row : rows) {
+                        Problem error = errors.get(row.rowNumber());
+                        String cause = client == null
+                                ? row.creationRefusal()
+                                : error != null && error.code().equals(INVALID_ROW_CODE) ? error.detail() : null;
+                        if (cause != null) {
+                            problems.add(new RowProblems.RowProblem(
+                                    row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
+                        }
+                    }
+                });
     }
 
     /** Checks those {@code rows} that have not passed yet. Returns, by row number, why a row is invalid or could not be checked. */
@@ -154,7 +173,7 @@ final class EarlierPayments {
         Map<String, List<PayrollRow>> rowsByAccount = newRows.stream()
                 .filter(this::needsHistory)
                 .collect(Collectors.groupingBy(row -> row.request().accountId()));
-        Tasks.runAll(List.copyOf(rowsByAccount.values()), CONCURRENCY, accountRows -> {
+        Tasks.runAll(List.copyOf(rowsByAccount.values()), CONCURRENT_READ_COUNT, accountRows -> {
             compareHistory(client, accountRows, errors);
             return accountRows;
         });
@@ -179,7 +198,7 @@ final class EarlierPayments {
         List<PayrollRow> rowsByIndex = new ArrayList<>();
         List<String> keys = new ArrayList<>();
         for (PayrollRow row : rows) {
-            for (String key : listAlternativeKeys(row)) {
+            for (String key : Sets.union(listAlternativeKeys(row), listKeysOfRewrittenAccount(row))) {
                 rowsByIndex.add(row);
                 keys.add(key);
             }
@@ -193,7 +212,8 @@ final class EarlierPayments {
                 if (mayPayWorker(payout) && hasSamePayee(row.request(), payout)) {
                     errors.put(row.rowNumber(), createRepetitionRefusal(row, payout));
                 }
-            } else if (!PayoutLookup.isAbsence(error)) {
+            } else if (!PayoutLookup.isAbsence(error)
+                    && listAlternativeKeys(row).contains(keys.get(index))) {
                 errors.putIfAbsent(row.rowNumber(), error);
             }
         }

@@ -35,7 +35,6 @@ import java.util.stream.Collectors;
 final class IdentifierSpelling {
     private static final int MAX_PADDED_LENGTH = 12;
     private static final int SPREADSHEET_PRECISION = 15;
-    private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
     private static final List<String> MONTHS =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
@@ -172,8 +171,8 @@ final class IdentifierSpelling {
     /** Returns the day, month and two-digit year of a date or of a spreadsheet's serial date, and nothing for other text. */
     private static Multiset<Integer> parseDateParts(String value) {
         Multiset<Integer> parts = HashMultiset.create();
-        if (value.matches("[3-6]\\d{4}")) {
-            LocalDate date = SPREADSHEET_EPOCH.plusDays(Integer.parseInt(value));
+        LocalDate date = DateCells.parseSerialDate(value).orElse(null);
+        if (date != null) {
             Collections.addAll(parts, date.getYear() % 100, date.getMonthValue(), date.getDayOfMonth());
         } else if (CsvCells.mayBeRewritten(value)
                 && !DECIMAL_NUMBER.matcher(value).matches()) {

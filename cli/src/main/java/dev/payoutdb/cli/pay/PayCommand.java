@@ -267,14 +267,14 @@ public final class PayCommand extends ClientCommand {
         Iterable<String> keys = () ->
                 payroll.streamRows().map(row -> row.request().idempotencyKey()).iterator();
         ManifestResult result = payRun.registerKeys(keys, false);
-        if (result.accepted()) {
-            return;
-        }
-        if (addsRows) {
-            try (AddedRows addedRows = new AddedRows(client, payRunId, payroll.getRowCount())) {
-                addedRows.checkRows(payroll, result.newKeyIndexes(), problems);
+        if (result.accepted() || addsRows) {
+            // A later file may have paid a row that this file registered and has not sent yet.
+            if (!result.accepted() || payRun.countKeySets() > 1) {
+                try (AddedRows addedRows = new AddedRows(client, payRunId, payroll.getRowCount())) {
+                    addedRows.checkRows(payroll, problems);
+                }
             }
-            if (problems.getCount() == 0) {
+            if (!result.accepted() && problems.getCount() == 0) {
                 checkState(payRun.registerKeys(keys, true).accepted(), "The manifest refused keys despite addKeys");
             }
             return;

@@ -84,6 +84,15 @@ class AuditorTest {
     }
 
     @Test
+    void waitsForUncertainPayoutThatSlowBankThenPays() throws Exception {
+        sources.payouts.add(new AuditRecord(
+                false, "slow", "w1", 5, "USD", PayoutState.UNCERTAIN, "", false, "", false, "", true, false));
+        sources.laterRecords.addAll(
+                List.of(createPayout("slow", 5, PayoutState.PAID), createReceipt("slow", 5, PayoutState.PAID)));
+        assertThat(runAudit(Duration.ofMinutes(1)).findings()).isEmpty();
+    }
+
+    @Test
     void sumsBeyond64Bits() throws Exception {
         long amountMinor = (1L << 53) - 1;
         IntStream.range(0, 3_000)

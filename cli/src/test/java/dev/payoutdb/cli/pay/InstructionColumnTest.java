@@ -46,6 +46,7 @@ class InstructionColumnTest {
                 "Pay Date|31-Jan-20|27-Feb-15",
                 "Pay Date|2026-12-31 09:00|15-Feb 09:00",
                 "Pay Date|''|2027-01-01 - 2027-02-15",
+                "Pay Date|46391|46402",
                 "Zahlungsdatum|05.01.2027|15.02.2027"
             })
     void refusesOnlyCellThatStopsPayment(String header, String harmlessCell, String stoppingCell) {
