@@ -22,7 +22,8 @@ conflict, and an unsent replacement is cancelled.
 | By reading the bank's whole log again | Not built. No replacement could be sent meanwhile, and a former bank may be gone. |
 | **At the first ledger record under the new rules, and before each replacement** | Deterministic, and precedes the first batch. |
 
-**What remains.** If 0.4.0 marked a conflicting receipt as reversed after a partial return, the row has no trace of that return's amount, and stays as it is.
+If 0.4.0 marked a conflicting receipt as reversed, the row has no trace of the return's amount. Unless an operator has settled that payout's conflict, the repair takes the mark
+back and opens the conflict. A lookup or an operator then reverses it again.
 
 **Cost.** The first start after the upgrade reads each pending, uncertain, failed and conflicting payout once.
 

@@ -162,6 +162,24 @@ final class ResultTransitions {
         }
     }
 
+    /**
+     * Opens a conflict for the receipts that earlier rules marked as reversed after a return of any amount. Reading that return
+     * again, or an operator's settlement, reverses them again.
+     */
+    void revokeUncheckedReversals(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+        if (!payout.hasConflictSettledBy()
+                && payout.getConflictingReceiptsList().stream()
+                        .anyMatch(conflict -> conflict.getReversed() && !conflict.getDeclined())) {
+            updateResult(payout, stamp, row -> {
+                for (int index = 0; index < row.getConflictingReceiptsCount(); index++) {
+                    row.setConflictingReceipts(
+                            index, row.getConflictingReceipts(index).toBuilder().clearReversed());
+                }
+                row.setConflictOpen(true);
+            });
+        }
+    }
+
     private static boolean isResolvedByReversedReceipt(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.PAID
                 && payout.getReceiptId().isEmpty()

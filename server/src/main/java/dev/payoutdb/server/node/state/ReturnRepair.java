@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Corrects the returns that the rules before version 4 recorded wrongly. It runs at a record and not in the migration, because
@@ -36,6 +37,7 @@ final class ReturnRepair {
                     entries = index.scan(entries.getLast().position(), SCAN_LIMIT)) {
                 for (IndexEntry entry : entries) {
                     repairChain(entry.idempotencyKey(), stamp);
+                    forEachInChain(entry.idempotencyKey(), payout -> results.revokeUncheckedReversals(payout, stamp));
                     results.reopenIfResolvedByReversedReceipt(entry.idempotencyKey(), true, stamp);
                 }
             }
@@ -44,16 +46,24 @@ final class ReturnRepair {
 
     /** Repairs the partial returns of {@code idempotencyKey}, which may be empty, and of the payouts that it replaces. */
     void repairChain(String idempotencyKey, RecordStamp stamp) {
-        String key = state.usesRulesOfVersion4() ? idempotencyKey : "";
+        if (state.usesRulesOfVersion4()) {
+            forEachInChain(idempotencyKey, payout -> {
+                if (payout.hasBankReturn()) {
+                    findPartialReturn(payout).ifPresent(returned -> results.applyReturn(returned, stamp));
+                }
+            });
+        }
+    }
+
+    private void forEachInChain(String idempotencyKey, Consumer<StoredPayoutOrBuilder> action) {
+        String key = idempotencyKey;
         while (!key.isEmpty()) {
             StoredPayoutOrBuilder payout = state.findPayoutView(key);
             if (payout == null) {
                 return;
             }
             key = payout.getEvidence().getReplaces();
-            if (payout.hasBankReturn()) {
-                findPartialReturn(payout).ifPresent(returned -> results.applyReturn(returned, stamp));
-            }
+            action.accept(payout);
         }
     }
 

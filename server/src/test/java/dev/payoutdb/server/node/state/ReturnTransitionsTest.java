@@ -152,6 +152,12 @@ class ReturnTransitionsTest {
         applyPayout("whole");
         resolveAsPaidByAConflictingReceipt();
         applyEntry(createReturn("key", 250));
+        applyPayout("reversed");
+        applyConflict(createReceipt("reversed", 250));
+        applyEntry(createReturn("reversed", 1));
+        loseAndResolve(state, "reversed", PayoutState.CANCELLED);
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
+                .isEmpty();
         List<String> keys = List.of("finding", "replacement", "conflict", "whole", "key");
         assertThat(keys)
                 .map(key -> state.getPayout(key).getState().name())
@@ -168,8 +174,16 @@ class ReturnTransitionsTest {
 
         assertThat(keys)
                 .map(key -> state.getPayout(key).getState().name())
-                .containsExactly("PAID", "CANCELLED", "PAID", "DECLINED", "UNCERTAIN");
-        assertThat(state.getHeader().getConflictCount()).isEqualTo(3);
+                .containsExactly("PAID", "CANCELLED", "PAID", "DECLINED", "PAID");
+        assertThat(state.getHeader().getConflictCount()).isEqualTo(4);
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
+                .isPresent();
+
+        applyEntry(createReturn("key", 250));
+        applyEntry(createReturn("reversed", 1));
+        assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.DECLINED);
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
+                .isPresent();
     }
 
     private void resolveAsPaidByAConflictingReceipt() {
