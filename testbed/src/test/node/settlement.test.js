@@ -66,6 +66,19 @@ test('signs off, and can still withhold a key', async () => {
   await dialog.waitFor({ state: 'detached' });
 });
 
+test('cancels a lost pay run, and only then resumes', async () => {
+  await page.getByText('Repeat the lost orders').waitFor();
+  await getButton('Cancel a pay run').click();
+  await dialog.getByLabel('Pay run ID').fill('lost-run');
+  await submitDialog('Stop its payouts');
+  await page.waitForURL(/pay-runs\?search=lost-run/);
+  await page.goBack();
+  await getButton('Resume').first().click();
+  await dialog.getByText('until the lost orders are repeated').first().waitFor();
+  await submitDialog('Resume');
+  await page.getByText('Repeat the lost orders').waitFor({ state: 'detached' });
+});
+
 test('lists the keys and the account in the action log', async () => {
   await page.getByRole('link', { name: 'Action log' }).click();
   await page.getByText('Withheld keys: after-sign-off').first().waitFor();

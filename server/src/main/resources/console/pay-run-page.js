@@ -15,6 +15,7 @@ import { createExportButtons } from './export.js';
 import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
 import { formatCount, formatNoun, formatTotals } from './format.js';
 import { countPayouts, filterTotals, STATES } from './incident-model.js';
+import { createUrl } from './location.js';
 import { createPayoutTable } from './payout-table.js';
 import { createLiveElement, pollWhileShown } from './store.js';
 
@@ -53,7 +54,7 @@ export function openLostRunDialog() {
     submitLabel: 'Stop its payouts',
     async submit({ payRunId, reason }) {
       await postJson(`${getPath(payRunId)}/cancel`, { reason });
-      location.hash = `#/pay-runs/${encodeURIComponent(payRunId)}`;
+      location.hash = createUrl('#/pay-runs', { search: payRunId });
     },
   });
 }
