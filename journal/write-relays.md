@@ -90,7 +90,8 @@ Replication connections to a new primary are opened after the failover, so they 
 `networkaddress.cache.stale.ttl` would keep old answers, but hides the failure, and knows only names that were already dialed. `HostResolver` looks up every
 peer in advance, and reports failures. Coordinators use the JVM's property too, because ZooKeeper looks up its peers itself; that part is untested.
 
-## Open: a starved primary
+## A starved primary
 
 On two shared cores, `LargePayoutIT` failed in three of three runs on `9a42f04`, with up to 7,220 of 40,000 payouts unacknowledged. It passed twice on `1ccdbda`, and once with relays
 disabled, at a lower load. We suspect that `WriteChannel` resends every batch in flight whenever a slow primary's path changes between direct and relayed.
+That was [confirmed and fixed later](bugs/resends-starve-a-slow-primary.md).

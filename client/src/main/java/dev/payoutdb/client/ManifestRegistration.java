@@ -31,6 +31,7 @@ final class ManifestRegistration {
     private final Iterable<String> keys;
     private final String digest;
     private final long keyCount;
+    private boolean hasWritten;
 
     ManifestRegistration(RequestExecutor executor, SessionTokens tokens, String path, Iterable<String> keys) {
         this.executor = executor;
@@ -50,9 +51,13 @@ final class ManifestRegistration {
     }
 
     ManifestResult registerKeys(boolean addKeys) {
-        return executor.retryUntilPresent(
-                () -> tryRegistration(addKeys),
-                "The pay run's earlier keys cannot be checked while a shard is unavailable. No payout was submitted.");
+        try {
+            return executor.retryUntilPresent(
+                    () -> tryRegistration(addKeys),
+                    "The pay run's earlier keys cannot be checked while a shard is unavailable. No payout was submitted.");
+        } catch (PayoutdbException error) {
+            throw hasWritten ? error.withEarlierUnknownAttempt() : error;
+        }
     }
 
     /** Returns nothing if an unavailable shard or a concurrent file leaves the decision open. */
@@ -133,9 +138,8 @@ final class ManifestRegistration {
     private boolean addKeySet(long expectedVersion) {
         Map<String, Object> body = Map.of("expected_version", expectedVersion, "digest", digest, "key_count", keyCount);
         try {
-            executor.execute(
+            sendRequest(
                     new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path + "/manifest/key-sets", body),
-                    tokens,
                     Manifest.class);
             return true;
         } catch (PayoutdbException.PreconditionException error) {
@@ -144,12 +148,17 @@ final class ManifestRegistration {
     }
 
     private ManifestKeySender sendKeys(ApiRequest.Kind kind, String suffix, IntPredicate selector) {
-        ManifestKeySender sender = new ManifestKeySender(page -> executor.execute(
+        ManifestKeySender sender = new ManifestKeySender(page -> sendRequest(
                 new ApiRequest(kind, path + suffix, Map.of("idempotency_keys", page)),
-                tokens,
                 ManifestKeySender.KeyReply.class));
         sender.sendKeys(keys, selector);
         return sender;
+    }
+
+    private <T> T sendRequest(ApiRequest request, Class<T> type) {
+        T reply = executor.execute(request, tokens, type);
+        hasWritten |= request.kind() != ApiRequest.Kind.READ;
+        return reply;
     }
 
     private <T> T readResource(String suffix, Class<T> type) {

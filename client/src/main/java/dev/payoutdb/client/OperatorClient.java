@@ -243,13 +243,15 @@ public final class OperatorClient {
 
     /** Stops the shard's sending. It wins against a concurrent resume, because paused is the safe state. */
     public OutboxState pauseOutbox(int shard, String reason) {
+        boolean mayBeCommitted = false;
         for (int attempt = 1; ; attempt++) {
             try {
                 return postAction("/v1/shards/" + shard + "/outbox/pause", reason, OutboxState.class);
-            } catch (PayoutdbException.PreconditionException error) {
-                if (attempt == MAX_PAUSE_ATTEMPT_COUNT) {
-                    throw error;
+            } catch (PayoutdbException error) {
+                if (attempt == MAX_PAUSE_ATTEMPT_COUNT || !(error instanceof PayoutdbException.PreconditionException)) {
+                    throw mayBeCommitted ? error.withEarlierUnknownAttempt() : error;
                 }
+                mayBeCommitted |= error.getOutcome() == Outcome.UNKNOWN;
             }
         }
     }

@@ -33,6 +33,11 @@ public abstract sealed class PayoutdbException extends RuntimeException {
         };
     }
 
+    /** Returns this failure of a call whose earlier request may have committed. */
+    PayoutdbException withEarlierUnknownAttempt() {
+        return create(problem.withEarlierUnknownAttempt());
+    }
+
     public Problem getProblem() {
         return problem;
     }

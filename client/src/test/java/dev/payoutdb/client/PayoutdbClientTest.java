@@ -3,6 +3,7 @@ package dev.payoutdb.client;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.payoutdb.client.model.Destination;
@@ -107,6 +108,34 @@ class PayoutdbClientTest {
             assertThat(client.createOperatorClient().pauseOutbox(0, "Stop").outboxPaused())
                     .isTrue();
         }
+    }
+
+    @Test
+    void keepsAnUnknownOutcomeAcrossThePausesOfOneCall() {
+        replies.addAll(List.of(
+                CONNECTION_CLOSED, new Reply(409, formatProblem(409, "version_conflict", "not_committed"), "t")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(catchThrowableOfType(
+                                    PayoutdbException.class,
+                                    () -> client.createOperatorClient().pauseOutbox(0, "Stop"))
+                            .getOutcome())
+                    .isEqualTo(Outcome.UNKNOWN);
+        }
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeOnceAManifestsKeySetIsCommitted() {
+        Reply manifest = new Reply(200, "{\"version\": 0, \"may_be_lost\": false, \"key_sets\": []}", "t");
+        Reply lookup =
+                new Reply(200, "{\"new_indexes\": [0], \"unavailable_indexes\": [], \"unavailable_shards\": []}", "t");
+        replies.addAll(List.of(manifest, lookup, manifest));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            PayRunClient run = client.openSession().openPayRun("run");
+            assertThat(catchThrowableOfType(PayoutdbException.class, () -> run.registerKeys(List.of("key"), true))
+                            .getOutcome())
+                    .isEqualTo(Outcome.UNKNOWN);
+        }
+        assertThat(bodies.get(2)).contains("digest");
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +57,9 @@ final class WriteChannel {
 
         /** The path on which a reply is expected, or empty. */
         String path = "";
+
+        /** The paths of the copies for {@link #epoch} that no refusal has followed. */
+        final Set<String> usedPaths = new HashSet<>();
 
         long epoch;
         long sentAtMs;
@@ -187,14 +191,18 @@ final class WriteChannel {
                 runs, writes, stage.createRequest(writes).setShard(shard).setRequestId(requestId));
         inFlight.put(requestId, batch);
         inFlightWriteCount += writes.size();
-        sendBatch(batch, target, FIRST_RESEND_MS);
+        sendBatch(batch, target);
     }
 
     private static void finishRuns(List<WriteSequence.Run> runs) {
         runs.forEach(run -> run.sequence().finishRun(run));
     }
 
-    private void sendBatch(Batch batch, WriteTarget target, long resendDelayMs) {
+    private void sendBatch(Batch batch, WriteTarget target) {
+        if (batch.epoch != target.epoch() || batch.path.isEmpty()) {
+            batch.usedPaths.clear();
+        }
+        long resendDelayMs = batch.usedPaths.add(target.path()) ? FIRST_RESEND_MS : MAX_RESEND_MS;
         batch.path = target.path();
         batch.epoch = target.epoch();
         batch.sentAtMs = loop.monotonicMillis();
@@ -241,6 +249,7 @@ final class WriteChannel {
         resendBatches(true);
     }
 
+    /** A starved primary makes the path alternate, and a copy for each change would starve it further. */
     private void resendBatches(boolean primaryChanged) {
         removeFinishedRuns();
         WriteTarget target = directory.findWriteTarget(shard);
@@ -249,8 +258,8 @@ final class WriteChannel {
             if (target != null
                     && (nowMs >= batch.resendAtMs
                             || batch.epoch != target.epoch()
-                            || (batch.path.isEmpty() ? primaryChanged : !batch.path.equals(target.path())))) {
-                sendBatch(batch, target, batch.path.equals(target.path()) ? MAX_RESEND_MS : FIRST_RESEND_MS);
+                            || (batch.path.isEmpty() ? primaryChanged : !batch.usedPaths.contains(target.path())))) {
+                sendBatch(batch, target);
             } else if (nowMs - batch.sentAtMs > REFRESH_AFTER_MS) {
                 directory.refreshShard(shard);
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
@@ -20,6 +21,7 @@ import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Results;
@@ -57,6 +59,33 @@ class RouterRequestTest extends Scenario {
         runUntil("the write is answered", () -> !results.isEmpty());
 
         assertThat(results).map(RouterRequestTest::isReplayed).containsExactly(false);
+    }
+
+    @SeededTest
+    void resendsNoBatchEachTimeTheRouterChangesItsPath(long seed) {
+        start(seed);
+        Machine router = getMachine("router-east");
+        network.dropPackets(packet -> getContent(packet).hasWriteReply());
+        List<Packet> copies = recordPackets(packet ->
+                packet.source().equals(router.getName()) && getContent(packet).hasWriteRequest());
+        sendWrite(clients.createSession(Site.EAST), createRequest());
+
+        // A starved primary's direct answers come in bursts.
+        for (int burst = 0; burst < 9; burst++) {
+            PacketFilter silence =
+                    network.holdPackets(SimulatedCluster.matchDirection(List.of(firstPrimary), List.of(router)));
+            cluster.runFor(950);
+            silence.remove();
+            cluster.runFor(100);
+        }
+
+        assertThat(copies).map(Packet::destination).contains(firstPrimary.getName(), "gateway-east");
+        // One copy on each path, and one for each resend interval of the write's 10 s.
+        assertThat(copies).hasSizeLessThanOrEqualTo(8);
+    }
+
+    private static Envelope getContent(Packet packet) {
+        return packet.envelope().hasRelay() ? packet.envelope().getRelay().getEnvelope() : packet.envelope();
     }
 
     private static boolean isReplayed(Result<WrittenPayout> result) {

@@ -64,10 +64,13 @@ record ShardScan(int shard, long afterPosition, long throughPosition, LogPoint o
 
     /** Takes the origin from {@code reply}, unless the scan has one. */
     ShardScan fixOrigin(AdminReply reply) {
+        // Unexplained receipts are listed by their sequence, and one log record can have many.
+        long endPosition = reply.hasReceiptLog()
+                ? reply.getReceiptLog().getLastSequence()
+                : reply.getApplied().getPosition();
         return origin.getEpoch() != 0
                 ? this
-                : new ShardScan(shard, afterPosition, throughPosition, reply.getApplied())
-                        .endAt(reply.getApplied().getPosition());
+                : new ShardScan(shard, afterPosition, throughPosition, reply.getApplied()).endAt(endPosition);
     }
 
     /** Returns what is left of the scan after the whole of {@code reply}. */
