@@ -19,7 +19,7 @@ Only the last was built. `Connection` checks the peer's serial number after the 
 dialer and as listener, so open connections close too. A process whose own certificate is listed refuses to start, and says why.
 
 `payoutdb revoke` writes the topology before it issues the new certificate, because that overwrites the only record of the
-old serial number.
+old serial number. It also [raises a generation](bugs/revocation-misses-earlier-certificates.md), which covers the process's earlier certificates.
 
 ## ZooKeeper and HTTPS
 

@@ -1,5 +1,7 @@
 package dev.payoutdb.cli.deployment;
 
+import dev.payoutdb.server.config.CertificateGenerations;
+import java.security.cert.X509Certificate;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
@@ -16,12 +18,12 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Revokes a process's certificate, and replaces its keys. */
+/** Revokes a process's certificates, and replaces its keys. */
 @Command(
         name = "revoke",
         description = {
-            "Revoke the certificate of a process whose key is exposed, and issue a new one.",
-            "It adds the serial number to the topology file, which takes effect as you distribute that."
+            "Revoke every certificate of a process whose key is exposed, and issue a new one.",
+            "It changes the topology file, which takes effect as you distribute that."
         })
 public final class RevokeCommand implements Callable<Integer> {
     @Spec
@@ -45,13 +47,16 @@ public final class RevokeCommand implements Callable<Integer> {
         ProcessConfig process = file.getProcess(name);
         Path directory = secretsDirectory == null ? file.resolveSecretsDirectory(topology.getPath()) : secretsDirectory;
         ProcessSecrets secrets = ProcessSecrets.locate(directory, name);
-        String serialNumber = TopologyFile.formatSerialNumber(secrets.readCertificate());
+        X509Certificate certificate = secrets.readCertificate();
+        String serialNumber = TopologyFile.formatSerialNumber(certificate);
+        int generation = Math.max(file.getCertificateGeneration(name), CertificateGenerations.getGeneration(certificate)) + 1;
+        TopologyFile next = file.withRevokedCertificate(serialNumber).withCertificateGeneration(name, generation);
         // The topology is written first, because the new certificate overwrites the only record of the serial number.
-        file.withRevokedCertificate(serialNumber).write(topology.getPath());
-        DeploymentSecrets.replaceKeys(file, directory, name);
+        next.write(topology.getPath());
+        DeploymentSecrets.replaceKeys(next, directory, name);
 
         PrintWriter output = spec.commandLine().getOut();
-        output.printf("Revoked the certificate of %s with serial number %s. Next:%n", name, serialNumber);
+        output.printf("Revoked the certificate of %s with serial number %s, and all its earlier ones. Next:%n", name, serialNumber);
         output.printf("  Copy %s to every machine. Each process applies it within 2 s.%n", topology.getPath());
         output.printf("  Copy %s to the machine of %s, and restart it.%n", secrets.directory(), name);
         if (process.kind() == ProcessKind.COORDINATOR) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.deployment;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,12 +56,46 @@ class DeploymentCommandsTest {
         CommandRun.run("revoke", "--topology", topology, "--name", "router-east")
                 .expectExit(0);
         TopologyFile file = TopologyFile.read(Path.of(topology));
-        assertThat(file).isEqualTo(original.withRevokedCertificate(TopologyFile.formatSerialNumber(exposed)));
+        assertThat(file).isEqualTo(original.withRevokedCertificate(TopologyFile.formatSerialNumber(exposed)).withCertificateGeneration("router-east", 1));
         assertThat(new TopologySource(file).isRevoked(exposed)).isTrue();
         assertThat(new TopologySource(file).isRevoked(secrets.readCertificate()))
                 .isFalse();
         assertThat(secrets.getPrivateKey()).content().isNotEqualTo(exposedKey);
         assertThat(secrets.getCredentialFile()).content().isEqualTo(credentials);
+    }
+
+    @Test
+    void revokeCoversTheCertificatesFromBeforeARenewalOrARotation() throws IOException {
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+        ProcessSecrets secrets = ProcessSecrets.locate(directory.resolve("secrets"), "gateway-east");
+        ProcessSecrets peer = ProcessSecrets.locate(directory.resolve("secrets"), "router-east");
+        X509Certificate original = secrets.readCertificate();
+        Files.delete(secrets.getCertificate());
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+        X509Certificate renewed = secrets.readCertificate();
+        CommandRun.run("rotate-authority", "trust", "--topology", topology).expectExit(0);
+        CommandRun.run("rotate-authority", "issue", "--topology", topology).expectExit(0);
+
+        CommandRun.run("revoke", "--topology", topology, "--name", "gateway-east").expectExit(0);
+        X509Certificate replacement = secrets.readCertificate();
+        Files.delete(secrets.getCertificate());
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+
+        TopologySource source = new TopologySource(TopologyFile.read(Path.of(topology)));
+        assertThat(List.of(original, renewed)).allMatch(source::isRevoked);
+        assertThat(List.of(replacement, secrets.readCertificate(), peer.readCertificate())).noneMatch(source::isRevoked);
+    }
+
+    @Test
+    void revokeAndInitNeedNoInitialTokenFile() throws IOException {
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+        Path tokenFile = directory.resolve("secrets/clients/operator-token");
+        Files.delete(tokenFile);
+
+        CommandRun.run("revoke", "--topology", topology, "--name", "node-0-0").expectExit(0);
+        assertThat(directory.resolve("secrets/processes/node-0-0/transport-certificate.pem")).exists();
+        CommandRun.run("init", "--topology", topology).expectExit(0);
+        assertThat(tokenFile).doesNotExist();
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * @param settings overrides, by the lower-case name of a {@link Setting}
  * @param secretsDirectory holds one directory for each process; a relative path starts at the file's directory
  * @param revokedCertificates the serial numbers of the process certificates that no peer accepts, in hexadecimal
+ * @param certificateGenerations by process name, the lowest generation of its certificates that peers accept; absent means 0
  * @param processes every process; the first node of a shard is its first primary
  */
 public record TopologyFile(
@@ -39,6 +40,7 @@ public record TopologyFile(
         ProviderConfig provider,
         String secretsDirectory,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revokedCertificates,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> certificateGenerations,
         List<ProcessConfig> processes) {
 
     public TopologyFile {
@@ -46,6 +48,8 @@ public record TopologyFile(
         settings = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(settings, Map.of())));
         secretsDirectory = Objects.requireNonNullElse(secretsDirectory, "secrets");
         revokedCertificates = Objects.requireNonNullElse(revokedCertificates, List.of());
+        certificateGenerations =
+                Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(certificateGenerations, Map.of())));
     }
 
     /** Reads {@code path}, and throws a {@link ConfigurationException} that names the field if it is invalid. */
@@ -127,6 +131,7 @@ public record TopologyFile(
                 provider,
                 secretsDirectory,
                 revokedCertificates,
+                certificateGenerations,
                 newProcesses);
     }
 
@@ -134,8 +139,23 @@ public record TopologyFile(
         List<String> serialNumbers = Stream.concat(revokedCertificates.stream(), Stream.of(serialNumber))
                 .distinct()
                 .toList();
+        return withRevocations(serialNumbers, certificateGenerations);
+    }
+
+    /** Returns this topology with the certificates of {@code processName} below {@code generation} revoked. */
+    public TopologyFile withCertificateGeneration(String processName, int generation) {
+        Map<String, Integer> generations = new TreeMap<>(certificateGenerations);
+        generations.merge(processName, generation, Math::max);
+        return withRevocations(revokedCertificates, generations);
+    }
+
+    public int getCertificateGeneration(String processName) {
+        return certificateGenerations.getOrDefault(processName, 0);
+    }
+
+    private TopologyFile withRevocations(List<String> serialNumbers, Map<String, Integer> generations) {
         return new TopologyFile(
-                clusterId, signOff, shardWitnessGroups, settings, provider, secretsDirectory, serialNumbers, processes);
+                clusterId, signOff, shardWitnessGroups, settings, provider, secretsDirectory, serialNumbers, generations, processes);
     }
 
     /** Returns the serial number of {@code certificate} as an element of {@code revokedCertificates}. */

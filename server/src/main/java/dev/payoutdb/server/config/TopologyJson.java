@@ -1,5 +1,6 @@
 package dev.payoutdb.server.config;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -77,6 +78,26 @@ final class TopologyJson {
         } catch (JsonProcessingException e) {
             throw new ConfigurationException(describeSyntaxError(e), e);
         }
+    }
+
+    /** Returns {@code file} with the well-formed revocations in {@code json}, whose other fields may be invalid. */
+    static TopologyFile addRevocations(TopologyFile file, byte[] json) throws IOException {
+        JsonNode root = MAPPER.readTree(json);
+        TopologyFile merged = file;
+        for (JsonNode serialNumber : root.path("revoked_certificates")) {
+            if (TopologyValidator.SERIAL_NUMBER.matcher(serialNumber.asText()).matches()) {
+                merged = merged.withRevokedCertificate(serialNumber.asText());
+            }
+        }
+        // Serial numbers are unique, but another cluster can have the same process names.
+        if (root.path("cluster_id").asText().equals(file.clusterId())) {
+            for (Map.Entry<String, JsonNode> entry : root.path("certificate_generations").properties()) {
+                if (entry.getValue().asInt() > 0) {
+                    merged = merged.withCertificateGeneration(entry.getKey(), entry.getValue().asInt());
+                }
+            }
+        }
+        return merged;
     }
 
     /** Precedes all other checks, which would report the fields of a newer format as unknown. Absent means 1. */

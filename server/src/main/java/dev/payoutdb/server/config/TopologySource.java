@@ -1,5 +1,8 @@
 package dev.payoutdb.server.config;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import dev.payoutdb.core.topology.Topology;
 import java.math.BigInteger;
 import java.net.InetAddress;
@@ -63,12 +66,13 @@ public final class TopologySource {
     }
 
     public boolean isRevoked(X509Certificate certificate) {
-        return current.revokedSerialNumbers().contains(certificate.getSerialNumber());
+        Version version = current;
+        return version.revokedSerialNumbers().contains(certificate.getSerialNumber())
+                || CertificateGenerations.isSuperseded(certificate, version.file().certificateGenerations());
     }
 
-    /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. Its revocations apply even then. */
+    /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. */
     public synchronized void update(TopologyFile next) {
-        addRevocations(next);
         TopologyFile previous = current.file();
         checkUnchanged("cluster_id", previous.clusterId(), next.clusterId());
         checkUnchanged(
@@ -87,13 +91,13 @@ public final class TopologySource {
         current = Version.create(next);
     }
 
-    /** Adopts only the revoked certificates of {@code next}. */
-    public synchronized void addRevocations(TopologyFile next) {
-        TopologyFile file = current.file();
-        for (String serialNumber : next.revokedCertificates()) {
-            file = file.withRevokedCertificate(serialNumber);
+    /** Adopts only the revocations in the rejected topology file at {@code path}. */
+    public synchronized void addRevocations(Path path) {
+        try {
+            current = Version.create(TopologyJson.addRevocations(current.file(), Files.readAllBytes(path)));
+        } catch (IOException _) {
+            // The file is unreadable or not JSON, which its rejection has reported.
         }
-        current = Version.create(file);
     }
 
     private static void checkUnchanged(String field, @Nullable Object previous, @Nullable Object next) {

@@ -26,7 +26,7 @@ final class TopologyValidator {
     /** Names appear in file names, certificates and the connection preamble. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
-    private static final Pattern SERIAL_NUMBER = Pattern.compile("[0-9A-Fa-f]{1,40}");
+    static final Pattern SERIAL_NUMBER = Pattern.compile("[0-9A-Fa-f]{1,40}");
     private static final int QUORUM_MEMBER_COUNT = 3;
     private static final int MAX_API_LOOP_COUNT = 64;
 
@@ -62,6 +62,11 @@ final class TopologyValidator {
                     "revoked_certificates",
                     "expected serial numbers of 1 to 40 hexadecimal digits, was " + serialNumber);
         }
+        file.certificateGenerations()
+                .forEach((name, generation) -> checkField(
+                        generation != null && generation >= 0,
+                        "certificate_generations." + name,
+                        "expected an integer of at least 0, was " + generation));
     }
 
     private void checkSettings() {

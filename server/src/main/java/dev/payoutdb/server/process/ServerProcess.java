@@ -70,7 +70,7 @@ public final class ServerProcess {
         X509Certificate certificate = secrets.verify(topologySource.getTopology(), name);
         if (topologySource.isRevoked(certificate)) {
             throw new ConfigurationException(
-                    "%s is in revoked_certificates. Install the secrets that 'payoutdb revoke' issued for %s."
+                    "%s is in revoked_certificates, or below certificate_generations. Install the secrets that 'payoutdb revoke' issued for %s."
                             .formatted(secrets.getCertificate(), name));
         }
         ProcessMetrics.register(metrics);

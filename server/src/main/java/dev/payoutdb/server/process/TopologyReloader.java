@@ -62,7 +62,6 @@ final class TopologyReloader {
         try {
             TopologyFile next = TopologyFile.read(path);
             if (next.findProcess(process.name()).isEmpty()) {
-                source.addRevocations(next);
                 throw new ConfigurationException("processes lacks the running process with name=" + process.name());
             }
             if (!next.equals(source.getFile())) {
@@ -73,6 +72,7 @@ final class TopologyReloader {
             conditions.clear("topology_rejected", process.name());
             reportPendingRestart();
         } catch (ConfigurationException e) {
+            source.addRevocations(path);
             rejected = true;
             LOG.error("Kept the previous topology: {}", e.getMessage());
             conditions.raise(

@@ -1,10 +1,10 @@
 package dev.payoutdb.server.security;
 
+import dev.payoutdb.server.config.CertificateGenerations;
 import com.google.common.net.InetAddresses;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.storage.disk.DurableFiles;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -40,8 +40,9 @@ final class CertificateAuthority {
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(825);
     private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
-    private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final List<String> ROTATION_DIRECTORY_NAMES =
+            List.of(AuthorityRotation.NEXT_DIRECTORY_NAME, AuthorityRotation.PREVIOUS_DIRECTORY_NAME);
 
     private final X509Certificate certificate;
     private final PrivateKey privateKey;
@@ -72,7 +73,7 @@ final class CertificateAuthority {
                     new X500Principal("OU=" + Long.toHexString(RANDOM.nextLong()) + "," + subject.getName());
             KeyPair keys = generateKeyPair();
             X509v3CertificateBuilder builder = createBuilder(
-                            uniqueSubject, uniqueSubject, keys.getPublic(), AUTHORITY_VALIDITY)
+                            uniqueSubject, uniqueSubject, keys.getPublic(), AUTHORITY_VALIDITY, 0)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
             DurableFiles.writePrivateFile(keyFile, Pem.encode(keys.getPrivate()));
@@ -84,15 +85,18 @@ final class CertificateAuthority {
                     .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
         }
         StringBuilder otherCertificatesPem = new StringBuilder();
-        for (String name : List.of(AuthorityRotation.NEXT_DIRECTORY_NAME, AuthorityRotation.PREVIOUS_DIRECTORY_NAME)) {
+        for (String name : ROTATION_DIRECTORY_NAMES) {
             Path otherFile = getCertificateFile(directory.resolve(name), purpose);
             otherCertificatesPem.append(Files.exists(otherFile) ? Files.readString(otherFile) : "");
         }
         return new CertificateAuthority(certificate, Pem.readPrivateKey(keyFile), otherCertificatesPem.toString());
     }
 
-    /** Makes the next {@link #open} create a new authority of {@code purpose}. */
+    /** Makes the next {@link #open} create a new authority of {@code purpose}, and ends a rotation with its trust in another. */
     static void delete(Path directory, String purpose) throws IOException {
+        for (String name : ROTATION_DIRECTORY_NAMES) {
+            Files.deleteIfExists(getCertificateFile(directory.resolve(name), purpose));
+        }
         Files.deleteIfExists(getCertificateFile(directory, purpose));
     }
 
@@ -110,11 +114,11 @@ final class CertificateAuthority {
     }
 
     /** Issues a certificate for TLS clients and servers, with {@code hosts} as its alternative names. */
-    IssuedCertificate issue(X500Principal subject, Collection<String> hosts)
+    IssuedCertificate issue(X500Principal subject, Collection<String> hosts, int generation)
             throws IOException, GeneralSecurityException {
         KeyPair keys = generateKeyPair();
         X509v3CertificateBuilder builder = createBuilder(
-                        certificate.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY)
+                        certificate.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY, generation)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {
@@ -135,12 +139,12 @@ final class CertificateAuthority {
     }
 
     private static X509v3CertificateBuilder createBuilder(
-            X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity)
+            X500Principal issuer, X500Principal subject, PublicKey publicKey, Duration validity, int generation)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
-                        new BigInteger(SERIAL_NUMBER_BITS, RANDOM),
+                        CertificateGenerations.createSerialNumber(generation),
                         Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
                         Date.from(now.plus(validity)),
                         subject,

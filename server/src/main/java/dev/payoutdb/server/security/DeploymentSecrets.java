@@ -42,8 +42,8 @@ public final class DeploymentSecrets {
     private final CertificateAuthority zooKeeperAuthority;
     private final CertificateAuthority httpsAuthority;
 
-    /** The initial API credentials. */
-    public record Tokens(String clientToken, String auditorToken, String operatorToken, String backupToken) {
+    /** The initial API credentials. A token is null if its file has been removed. */
+    public record Tokens(@Nullable String clientToken, @Nullable String auditorToken, @Nullable String operatorToken, @Nullable String backupToken) {
         @Override
         public String toString() {
             return "Tokens[redacted]";
@@ -94,20 +94,30 @@ public final class DeploymentSecrets {
     public static void replaceKeys(TopologyFile file, Path directory, String processName) {
         Path authorityDirectory = getAuthorityDirectory(directory);
         ProcessSecrets secrets = ProcessSecrets.locate(directory, processName);
+        ProcessConfig process = file.getProcess(processName);
+        boolean isCoordinator = process.kind() == ProcessKind.COORDINATOR;
         try {
-            if (file.getProcess(processName).kind() == ProcessKind.COORDINATOR) {
+            if (isCoordinator) {
                 CertificateAuthority.delete(authorityDirectory, ZOOKEEPER_PURPOSE);
                 for (ProcessConfig coordinator : file.getProcesses(ProcessKind.COORDINATOR)) {
                     Files.deleteIfExists(
                             ProcessSecrets.locate(directory, coordinator.name()).getZooKeeperKeyStore());
                 }
             }
+            // Unlike generate, this reads no token and no unrelated process, which could fail after the deletion.
+            DeploymentSecrets deployment = new DeploymentSecrets(file, directory);
             Files.deleteIfExists(secrets.getHttpsCertificate());
             Files.deleteIfExists(secrets.getCertificate());
-        } catch (IOException e) {
-            throw new ConfigurationException("Cannot delete the keys in %s: %s".formatted(directory, e), e);
+            deployment.generateProcessSecrets(process, null);
+            if (isCoordinator) {
+                for (ProcessConfig coordinator : file.getProcesses(ProcessKind.COORDINATOR)) {
+                    deployment.generateProcessSecrets(coordinator, null);
+                }
+            }
+            DurableFiles.writePrivateFile(getHttpsAuthorityFile(directory), deployment.httpsAuthority.getCertificatePem());
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigurationException("Cannot replace the keys in %s: %s".formatted(directory, e), e);
         }
-        generate(file, directory, null);
     }
 
     private static Path getAuthorityDirectory(Path directory) {
@@ -143,12 +153,16 @@ public final class DeploymentSecrets {
         return directory.resolve("authority").resolve("credentials.json");
     }
 
-    private String ensureToken(Role role) throws IOException {
+    private @Nullable String ensureToken(Role role) throws IOException {
         String name = role.name().toLowerCase(Locale.ROOT);
         Path issuedTokenFile = directory.resolve("clients").resolve(name + "-token");
         if (!Files.exists(issuedTokenFile)) {
-            DurableFiles.writePrivateFile(
-                    issuedTokenFile, new CredentialFile(getInitialCredentialFile()).add(name, role) + "\n");
+            CredentialFile credentials = new CredentialFile(getInitialCredentialFile());
+            if (Files.exists(credentials.getPath())
+                    && credentials.read().stream().map(Credential::name).anyMatch(name::equals)) {
+                return null;
+            }
+            DurableFiles.writePrivateFile(issuedTokenFile, credentials.add(name, role) + "\n");
         }
         return Files.readString(issuedTokenFile).strip();
     }
@@ -157,11 +171,12 @@ public final class DeploymentSecrets {
             throws IOException, GeneralSecurityException {
         ProcessSecrets secrets = ProcessSecrets.locate(directory, process.name());
         X500Principal subject = ProcessSubject.create(topology, process.name());
+        int generation = file.getCertificateGeneration(process.name());
         Directories.createPrivateDirectory(secrets.directory());
         if (!Files.exists(secrets.getCertificate())) {
             DurableFiles.writePrivateFile(secrets.getAuthorityCertificate(), transportAuthority.getCertificatePem());
             writeKeyPair(
-                    transportAuthority.issue(subject, List.of()), secrets.getCertificate(), secrets.getPrivateKey());
+                    transportAuthority.issue(subject, List.of(), generation), secrets.getCertificate(), secrets.getPrivateKey());
         }
         secrets.verify(topology, process.name());
         boolean servesHttps = process.kind() == ProcessKind.ROUTER
@@ -169,12 +184,12 @@ public final class DeploymentSecrets {
                         && !process.monitoringAddress().isLoopback());
         if (servesHttps && !Files.exists(secrets.getHttpsCertificate())) {
             writeKeyPair(
-                    httpsAuthority.issue(subject, listHosts(process)),
+                    httpsAuthority.issue(subject, listHosts(process), generation),
                     secrets.getHttpsCertificate(),
                     secrets.getHttpsPrivateKey());
         }
         if (process.kind() == ProcessKind.COORDINATOR && !Files.exists(secrets.getZooKeeperKeyStore())) {
-            IssuedCertificate issued = zooKeeperAuthority.issue(subject, listHosts(process));
+            IssuedCertificate issued = zooKeeperAuthority.issue(subject, listHosts(process), generation);
             DurableFiles.writePrivateFile(secrets.getZooKeeperTrustStore(), zooKeeperAuthority.getCertificatePem());
             DurableFiles.writePrivateFile(
                     secrets.getZooKeeperKeyStore(), issued.privateKeyPem() + issued.certificatePem());

@@ -48,7 +48,7 @@ public final class TestTopologies {
                 Map.of(),
                 new ProviderConfig("http://" + allocateAddress(), 1_000, 0),
                 "secrets",
-                List.of(),
+                List.of(), Map.of(),
                 processes);
     }
 

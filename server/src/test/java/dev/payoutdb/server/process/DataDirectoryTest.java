@@ -1,5 +1,6 @@
 package dev.payoutdb.server.process;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,7 +34,7 @@ class DataDirectoryTest {
                 topology.settings(),
                 topology.provider(),
                 "secrets",
-                List.of(),
+                List.of(), Map.of(),
                 topology.processes());
 
         assertThatThrownBy(() -> openDirectory(topology, "node-0-1")).hasMessageContaining("has name=node-0-0");

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.process;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.runtime.Conditions;
@@ -60,7 +61,7 @@ class TopologyReloaderTest {
                 original.settings(),
                 original.provider(),
                 "secrets",
-                List.of(),
+                List.of(), Map.of(),
                 original.processes());
 
         for (TopologyFile next : List.of(
@@ -81,6 +82,17 @@ class TopologyReloaderTest {
         reloadTopology(original.withProcesses(processes).withRevokedCertificate("4f"));
 
         assertThat(source.getFile()).isEqualTo(original.withRevokedCertificate("4f"));
+        assertThat(getRejectedGauge()).isEqualTo(1);
+    }
+
+    @Test
+    void appliesTheRevocationsOfAnInvalidFile() throws IOException {
+        TopologyFile expected = original.withRevokedCertificate("4f").withCertificateGeneration("gateway", 1);
+        expected.write(path);
+        Files.writeString(path, Files.readString(path).replace("\"processes\"", "\"proceses\""));
+        reloader.reloadIfChanged();
+
+        assertThat(source.getFile()).isEqualTo(expected);
         assertThat(getRejectedGauge()).isEqualTo(1);
     }
 

@@ -97,6 +97,20 @@ class DeploymentSecretsTest {
     }
 
     @Test
+    void endsTheTrustInZooKeepersPreviousAuthorityWithTheKeysOfACoordinator() throws IOException {
+        Path trustStore = locateSecrets("coordinator-west").getZooKeeperTrustStore();
+        String previousAuthority = Files.readString(trustStore);
+        AuthorityRotation rotation = new AuthorityRotation(topology, directory, AuthorityRotation.Purpose.ZOOKEEPER);
+        rotation.runStep(AuthorityRotation.Step.TRUST);
+        rotation.runStep(AuthorityRotation.Step.ISSUE);
+        assertThat(trustStore).content().contains(previousAuthority);
+
+        DeploymentSecrets.replaceKeys(topology, directory, "coordinator-east");
+
+        assertThat(trustStore).content().doesNotContain(previousAuthority);
+    }
+
+    @Test
     void refusesAnotherShardCountAndAKeyThatOthersCanRead() throws IOException {
         ProcessSecrets secrets = locateSecrets("router");
         assertThatThrownBy(() -> secrets.verify(TestTopologies.createTopology(2).toTopology(), "router"))

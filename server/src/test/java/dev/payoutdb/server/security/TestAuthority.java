@@ -16,7 +16,7 @@ public final class TestAuthority {
         Files.createDirectories(directory);
         CertificateAuthority authority = CertificateAuthority.open(directory, "zookeeper", "test");
         CertificateAuthority.IssuedCertificate issued =
-                authority.issue(new X500Principal("CN=coordinator"), List.of("127.0.0.1"));
+                authority.issue(new X500Principal("CN=coordinator"), List.of("127.0.0.1"), 0);
         Files.writeString(directory.resolve("key-store.pem"), issued.privateKeyPem() + issued.certificatePem());
         Files.writeString(directory.resolve("trust-store.pem"), authority.getCertificatePem());
     }

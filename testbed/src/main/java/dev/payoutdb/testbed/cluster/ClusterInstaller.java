@@ -61,10 +61,10 @@ final class ClusterInstaller {
         directory.writeSpec(spec.markFormatted());
         directory.writeClusterFile(new ClusterFile(
                 getApiUrls(topology),
-                secrets.clientToken(),
-                secrets.auditorToken(),
-                secrets.operatorToken(),
-                secrets.backupToken(),
+                requireNonNull(secrets.clientToken(), "secrets/clients/client-token is missing"),
+                requireNonNull(secrets.auditorToken(), "secrets/clients/auditor-token is missing"),
+                requireNonNull(secrets.operatorToken(), "secrets/clients/operator-token is missing"),
+                requireNonNull(secrets.backupToken(), "secrets/clients/backup-token is missing"),
                 topology.provider().url(),
                 spec.providerToken(),
                 spec.shardCount(),
@@ -91,7 +91,7 @@ final class ClusterInstaller {
                 spec.settings(),
                 provider,
                 "../secrets",
-                List.of(),
+                List.of(), Map.of(),
                 layout.getProcesses());
     }
 
