@@ -1659,7 +1659,8 @@ components:
         others are null. The remaining fields are what the router last heard.
       type: object
       required: [shard, epoch, state, primary, standby, payouts_at_risk, payout_count, pending_count, uncertain_count,
-                 unresolved_count, late_receipt_count, outbox_paused, pause_version, nodes, witnesses, gateways]
+                 unresolved_count, late_receipt_count, outbox_paused, pause_version, pause_age_ms, nodes, witnesses,
+                 gateways]
       properties:
         shard: {type: integer}
         epoch: {$ref: '#/components/schemas/Position'}
@@ -1678,6 +1679,11 @@ components:
         pause_version:
           $ref: '#/components/schemas/OptionalCount'
           description: Changes with each pause.
+        pause_age_ms:
+          $ref: '#/components/schemas/OptionalCount'
+          description: >-
+            A lower bound of the time since that pause took effect. If it exceeds the time from your decision to resume
+            until this reply, the pause precedes the decision.
         placement:
           description: Null while the router knows no primary.
           type: [object, 'null']
@@ -1958,9 +1964,10 @@ components:
               recorded_at: {type: [string, 'null'], format: date-time}
     SitePage:
       type: object
-      required: [data, next_cursor]
+      required: [data, age_ms, next_cursor]
       properties:
         data: {type: array, items: {$ref: '#/components/schemas/Site'}}
+        age_ms: {type: integer, description: A lower bound of the time since any site's last declaration or withdrawal.}
         next_cursor: {$ref: '#/components/schemas/NextCursor'}
     OperatorAction:
       type: object

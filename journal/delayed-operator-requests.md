@@ -102,3 +102,19 @@ it reads the later pause, and lifts that. A caller that has the pause's version 
 A pause again carries the position that its router has just read, so that a duplicate of its message undoes no resume. I first let the
 router repeat every pause that a resume overtook. `keepsTheOutboxOpenWhenAnEarlierPauseArrivesLate` then failed on all three seeds,
 because a message that was a second late came back as a new one. The router now repeats a pause only if it was refused within 500 ms.
+
+## The age of a version
+
+That price was [paid on a real cluster](bugs/delayed-resume-lifts-later-pause.md). These options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| The command requires the version, or asks | It breaks every documented script, and 400 shards have 400 versions. |
+| The command gives up after a slow read | It leaves a window as long as the limit, and refuses every resume that waits for a failover. |
+| The read returns the version's age, and the client compares it with its own elapsed time | Chosen. It needs only equal clock rates. |
+
+Unlike in release 0.3.0, the servers decide nothing by a clock: the version is still required, so a repeated request stays harmless. Every node notes when it
+applied the last pause, so a failover keeps the age. Coordinators pass the age of the sites on with their digests, so a restarted one has it.
+
+The reply's transit time counts against the age. So the 200 ms commit wait is back, and the client reads up to five times. A tolerance of
+200 ms in the client would need no wait, but would lift a pause that was acknowledged within it.

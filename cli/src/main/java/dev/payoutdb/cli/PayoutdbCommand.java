@@ -37,15 +37,18 @@ import dev.payoutdb.cli.operator.WriteOffCommand;
 import dev.payoutdb.cli.pay.PayCommand;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.StartTimeSource;
 import dev.payoutdb.core.text.ControlCharacters;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.testbed.provider.ProviderMain;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -62,7 +65,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT,
         versionProvider = PayoutdbCommand.VersionProvider.class,
         usageHelpAutoWidth = true)
-public final class PayoutdbCommand {
+public final class PayoutdbCommand implements StartTimeSource {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
@@ -106,7 +109,17 @@ public final class PayoutdbCommand {
             ChaosCommand.class,
             CommandLine.HelpCommand.class);
 
-    private PayoutdbCommand() {}
+    private final boolean ownsProcess;
+
+    private PayoutdbCommand(boolean ownsProcess) {
+        this.ownsProcess = ownsProcess;
+    }
+
+    @Override
+    public long getStartedAtNanos() {
+        long uptimeMs = ownsProcess ? ManagementFactory.getRuntimeMXBean().getUptime() : 0;
+        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(uptimeMs);
+    }
 
     public static void main(String[] arguments) {
         // Building the models of all subcommands takes as long as a short command itself.
@@ -117,17 +130,17 @@ public final class PayoutdbCommand {
                                 .name()
                                 .equals(arguments[0]))
                 .toList();
-        System.exit(createCommandLine(namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands)
+        System.exit(createCommandLine(namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands, true)
                 .execute(arguments));
     }
 
     /** Returns the command line. It exits with 0 on success, 1 on a failure, 2 on a usage error, or one of {@link ExitCodes}. */
     public static CommandLine createCommandLine() {
-        return createCommandLine(SUBCOMMANDS);
+        return createCommandLine(SUBCOMMANDS, false);
     }
 
-    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
-        CommandLine commandLine = new CommandLine(new PayoutdbCommand());
+    private static CommandLine createCommandLine(List<Class<?>> subcommands, boolean ownsProcess) {
+        CommandLine commandLine = new CommandLine(new PayoutdbCommand(ownsProcess));
         subcommands.forEach(commandLine::addSubcommand);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -12,6 +12,7 @@ import dev.payoutdb.client.model.PayRunCount;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.PinState;
+import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.client.model.Promotion;
 import dev.payoutdb.client.model.ReceiptStatus;
 import dev.payoutdb.client.model.Resolution;
@@ -35,6 +36,7 @@ public final class OperatorClient {
     public static final int MAX_NEWEST_ACTION_COUNT = 2_000;
 
     private static final int MAX_PAUSE_ATTEMPT_COUNT = 5;
+    private static final int MAX_VERSION_READ_COUNT = 5;
 
     private final RequestExecutor executor;
 
@@ -256,16 +258,19 @@ public final class OperatorClient {
         }
     }
 
-    /** Reads the shard's latest pause, and lifts that one. No retry lifts a later pause. */
+    /** Lifts the shard's pause. It fails with {@code version_conflict} rather than lift one that took effect after this call began. */
     public OutboxState resumeOutbox(int shard, String reason) {
-        long version = readBeforeWrite(
-                () -> executor.readAvailable("/v1/shards/" + shard, PauseState.class, PauseState::pauseVersion));
-        return resumeOutbox(shard, version, reason);
+        return resumeOutbox(shard, reason, System.nanoTime());
     }
 
-    /** As {@link #resumeOutbox(int, String)}. {@code decidedAtNanos} is ignored. */
+    /** As {@link #resumeOutbox(int, String)}, for a decision that was made earlier, when {@link System#nanoTime} was {@code decidedAtNanos}. */
     public OutboxState resumeOutbox(int shard, String reason, long decidedAtNanos) {
-        return resumeOutbox(shard, reason);
+        long version = readVersionBefore(
+                decidedAtNanos,
+                () -> executor.readAvailable("/v1/shards/" + shard, PauseState.class, PauseState::toAgedVersion),
+                "The latest pause of shard %d may be newer than this resume. Review it with 'payoutdb actions'"
+                        .formatted(shard));
+        return resumeOutbox(shard, version, reason);
     }
 
     /** Lifts the pause that has {@code pauseVersion}, and fails with {@code version_conflict} if there is a later one. */
@@ -354,29 +359,64 @@ public final class OperatorClient {
     }
 
     public List<Site> listSites() {
-        return executor.execute(
-                        new ApiRequest(ApiRequest.Kind.READ, "/v1/sites", null), new SessionTokens(), Sites.class)
-                .data();
+        return readSites().data();
     }
 
-    /** It fails with {@code version_conflict} rather than undo a withdrawal that follows its read of the site. */
+    /** It fails with {@code version_conflict} rather than undo a withdrawal that took effect after this call began. */
     public Site declareSiteLost(String site, String reason) {
-        return declareSite(site, "declare-lost", reason);
+        return declareSiteLost(site, reason, System.nanoTime());
     }
 
-    /** It fails with {@code version_conflict} rather than undo a declaration that follows its read of the site. */
+    /** As {@link #declareSiteLost(String, String)}, for a decision that was made when {@link System#nanoTime} was {@code decidedAtNanos}. */
+    public Site declareSiteLost(String site, String reason, long decidedAtNanos) {
+        return declareSite(site, true, reason, decidedAtNanos);
+    }
+
+    /** It fails with {@code version_conflict} rather than undo a declaration that took effect after this call began. */
     public Site declareSiteRestored(String site, String reason) {
-        return declareSite(site, "declare-restored", reason);
+        return declareSiteRestored(site, reason, System.nanoTime());
     }
 
-    private Site declareSite(String site, String operation, String reason) {
-        String path = "/v1/sites/" + ApiRequest.encode(site) + "/" + operation;
-        long version = readBeforeWrite(this::listSites).stream()
-                .filter(candidate -> candidate.site().equals(site))
-                .mapToLong(Site::version)
-                .findFirst()
-                .orElse(0);
+    /** As {@link #declareSiteRestored(String, String)}, for a decision that was made when {@link System#nanoTime} was {@code decidedAtNanos}. */
+    public Site declareSiteRestored(String site, String reason, long decidedAtNanos) {
+        return declareSite(site, false, reason, decidedAtNanos);
+    }
+
+    private Site declareSite(String site, boolean lost, String reason, long decidedAtNanos) {
+        long version = readVersionBefore(
+                decidedAtNanos,
+                () -> readSites().toAgedVersion(site, lost),
+                "The latest declaration or withdrawal may be newer than this request for site=%s. Review it with 'payoutdb site list'"
+                        .formatted(site));
+        String path = "/v1/sites/" + ApiRequest.encode(site) + (lost ? "/declare-lost" : "/declare-restored");
         return postVersionedAction(path, reason, version, Site.class);
+    }
+
+    private Sites readSites() {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, "/v1/sites", null), new SessionTokens(), Sites.class);
+    }
+
+    /**
+     * Returns a version that is proven to predate {@code decidedAtNanos}, or throws {@code version_conflict}. A reply's delay
+     * makes the version seem newer, so the read is repeated.
+     */
+    private static long readVersionBefore(long decidedAtNanos, Supplier<AgedVersion> read, String conflictDetail) {
+        for (int attempt = 0; attempt < MAX_VERSION_READ_COUNT; attempt++) {
+            AgedVersion latest = readBeforeWrite(read);
+            long elapsedMs =
+                    Duration.ofNanos(System.nanoTime() - decidedAtNanos).toMillis();
+            if (latest.ageMs() == null || latest.ageMs() > elapsedMs) {
+                return latest.version();
+            }
+        }
+        throw PayoutdbException.create(new Problem(
+                409,
+                "version_conflict",
+                conflictDetail + ", and send the request again if it still applies.",
+                Outcome.NOT_COMMITTED,
+                null,
+                null));
     }
 
     /** Lists the operator actions of {@code shard}, or of all shards if it is null. */
@@ -441,9 +481,30 @@ public final class OperatorClient {
         return "/v1/gap-ledgers/" + ApiRequest.encode(ledgerId);
     }
 
-    record PauseState(@Nullable Long pauseVersion) {}
+    /** {@code ageMs} is a lower bound of the version's age, or null if the request would reverse nothing. */
+    record AgedVersion(long version, @Nullable Long ageMs) {}
+
+    record PauseState(
+            @Nullable Boolean outboxPaused,
+            @Nullable Long pauseVersion,
+            @Nullable Long pauseAgeMs) {
+        @Nullable
+        AgedVersion toAgedVersion() {
+            return pauseVersion == null
+                    ? null
+                    : new AgedVersion(pauseVersion, Boolean.FALSE.equals(outboxPaused) ? null : pauseAgeMs);
+        }
+    }
 
     record RevokedTokens(List<String> tokenSha256) {}
 
-    record Sites(List<Site> data) {}
+    record Sites(List<Site> data, @Nullable Long ageMs) {
+        AgedVersion toAgedVersion(String name, boolean lost) {
+            return data.stream()
+                    .filter(site -> site.site().equals(name) && site.version() > 0)
+                    .map(site -> new AgedVersion(site.version(), site.lost() == lost ? null : ageMs))
+                    .findFirst()
+                    .orElse(new AgedVersion(0, null));
+        }
+    }
 }

@@ -16,10 +16,12 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +152,57 @@ class PayoutdbClientTest {
                     .isFalse();
         }
         assertThat(bodies.get(2)).contains("\"expected_version\":17").isEqualTo(bodies.get(3));
+    }
+
+    @Test
+    void sendsNoResumeForAPauseThatFollowsTheDecision() {
+        replies.addAll(Collections.nCopies(10, createPauseReply(59_000)));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertVersionConflict(() -> client.createOperatorClient().resumeOutbox(0, "Done", getNanosOneMinuteAgo()));
+        }
+    }
+
+    @Test
+    void resumesOnceAReadProvesThatThePausePrecedesTheDecision() {
+        replies.addAll(List.of(
+                createPauseReply(0),
+                createPauseReply(3_600_000),
+                new Reply(200, "{\"shard\": 0, \"outbox_paused\": false}", "t")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            assertThat(client.createOperatorClient().resumeOutbox(0, "Done").outboxPaused())
+                    .isFalse();
+        }
+        assertThat(bodies).hasSize(3).last().asString().contains("\"expected_version\":17");
+    }
+
+    @Test
+    void reversesNoDeclarationOrWithdrawalThatFollowsTheDecision() {
+        String sites = """
+                {"age_ms": 59000, "data": [{"site": "east", "lost": true, "version": 1}, {"site": "west", "lost": false, "version": 2}]}
+                """;
+        replies.addAll(Collections.nCopies(20, new Reply(200, sites, "t")));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            OperatorClient operator = client.createOperatorClient();
+            assertVersionConflict(() -> operator.declareSiteRestored("east", "Rebuilt", getNanosOneMinuteAgo()));
+            assertVersionConflict(() -> operator.declareSiteLost("west", "Fire", getNanosOneMinuteAgo()));
+        }
+    }
+
+    private static Reply createPauseReply(long ageMs) {
+        return new Reply(
+                200, "{\"outbox_paused\": true, \"pause_version\": 17, \"pause_age_ms\": %d}".formatted(ageMs), "t");
+    }
+
+    private static long getNanosOneMinuteAgo() {
+        return System.nanoTime() - Duration.ofMinutes(1).toNanos();
+    }
+
+    private void assertVersionConflict(ThrowingCallable request) {
+        assertThatThrownBy(request)
+                .isInstanceOfSatisfying(
+                        PayoutdbException.PreconditionException.class,
+                        error -> assertThat(error.getOutcome()).isEqualTo(Outcome.NOT_COMMITTED));
+        assertThat(bodies).as("only reads are sent").containsOnly("");
     }
 
     @Test

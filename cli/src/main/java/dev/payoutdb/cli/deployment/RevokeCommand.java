@@ -1,8 +1,7 @@
 package dev.payoutdb.cli.deployment;
 
-import dev.payoutdb.server.config.CertificateGenerations;
-import java.security.cert.X509Certificate;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.config.CertificateGenerations;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.security.DeploymentSecrets;
@@ -10,6 +9,7 @@ import dev.payoutdb.server.security.ProcessSecrets;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,14 +49,17 @@ public final class RevokeCommand implements Callable<Integer> {
         ProcessSecrets secrets = ProcessSecrets.locate(directory, name);
         X509Certificate certificate = secrets.readCertificate();
         String serialNumber = TopologyFile.formatSerialNumber(certificate);
-        int generation = Math.max(file.getCertificateGeneration(name), CertificateGenerations.getGeneration(certificate)) + 1;
+        int generation =
+                Math.max(file.getCertificateGeneration(name), CertificateGenerations.getGeneration(certificate)) + 1;
         TopologyFile next = file.withRevokedCertificate(serialNumber).withCertificateGeneration(name, generation);
         // The topology is written first, because the new certificate overwrites the only record of the serial number.
         next.write(topology.getPath());
         DeploymentSecrets.replaceKeys(next, directory, name);
 
         PrintWriter output = spec.commandLine().getOut();
-        output.printf("Revoked the certificate of %s with serial number %s, and all its earlier ones. Next:%n", name, serialNumber);
+        output.printf(
+                "Revoked the certificate of %s with serial number %s, and all its earlier ones. Next:%n",
+                name, serialNumber);
         output.printf("  Copy %s to every machine. Each process applies it within 2 s.%n", topology.getPath());
         output.printf("  Copy %s to the machine of %s, and restart it.%n", secrets.directory(), name);
         if (process.kind() == ProcessKind.COORDINATOR) {

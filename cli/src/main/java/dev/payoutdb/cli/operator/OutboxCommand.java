@@ -6,6 +6,7 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.OutboxState;
 import java.io.IOException;
+import java.util.function.IntFunction;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,18 +26,18 @@ public final class OutboxCommand {
         @Mixin
         ReasonOption reason;
 
-        abstract OutboxState changeOutbox(OperatorClient operator, int shard);
+        abstract IntFunction<OutboxState> createChange(OperatorClient operator);
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
-
+            IntFunction<OutboxState> change = createChange(operator);
             return BulkAction.run(
                     terminal,
                     json,
                     selection.selectShards(operator),
                     shard -> "shard " + shard.shard(),
-                    shard -> changeOutbox(operator, shard.shard()),
+                    shard -> change.apply(shard.shard()),
                     state -> state.outboxPaused() ? "outbox paused" : "outbox resumed");
         }
     }
@@ -46,16 +47,20 @@ public final class OutboxCommand {
             description = "Stop sending. Payouts are still accepted, and committed batches are still sent.")
     static final class PauseCommand extends ChangeCommand {
         @Override
-        OutboxState changeOutbox(OperatorClient operator, int shard) {
-            return operator.pauseOutbox(shard, reason.text);
+        IntFunction<OutboxState> createChange(OperatorClient operator) {
+            return shard -> operator.pauseOutbox(shard, reason.text);
         }
     }
 
-    @Command(name = "resume", description = "Undo a pause. A ledger that is not signed off still holds the outbox.")
+    @Command(
+            name = "resume",
+            description =
+                    "Undo the pauses from before this command. A ledger that is not signed off still holds the outbox.")
     static final class ResumeCommand extends ChangeCommand {
         @Override
-        OutboxState changeOutbox(OperatorClient operator, int shard) {
-            return operator.resumeOutbox(shard, reason.text);
+        IntFunction<OutboxState> createChange(OperatorClient operator) {
+            long startedAtNanos = getStartedAtNanos();
+            return shard -> operator.resumeOutbox(shard, reason.text, startedAtNanos);
         }
     }
 }

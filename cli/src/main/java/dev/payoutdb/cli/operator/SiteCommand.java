@@ -62,11 +62,12 @@ public final class SiteCommand {
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) throws IOException {
+            long startedAtNanos = getStartedAtNanos();
             terminal.confirm(
                     confirmation.isConfirmed,
                     "Until %s is restored, the remaining sites hold the only copy of new payouts.".formatted(site),
                     "yes");
-            return printSites(List.of(operator.declareSiteLost(site, reason.text)), terminal, json);
+            return printSites(List.of(operator.declareSiteLost(site, reason.text, startedAtNanos)), terminal, json);
         }
     }
 
@@ -80,7 +81,8 @@ public final class SiteCommand {
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
-            return printSites(List.of(operator.declareSiteRestored(site, reason.text)), terminal, json);
+            return printSites(
+                    List.of(operator.declareSiteRestored(site, reason.text, getStartedAtNanos())), terminal, json);
         }
     }
 }

@@ -66,6 +66,13 @@ public abstract class ClientCommand implements Callable<Integer> {
         return new Terminal(spec.commandLine());
     }
 
+    /** Returns when the user started this command, on the scale of {@link System#nanoTime}. Call it before any request. */
+    protected final long getStartedAtNanos() {
+        return spec.root().userObject() instanceof StartTimeSource source
+                ? source.getStartedAtNanos()
+                : System.nanoTime();
+    }
+
     /** Throws a usage error unless {@code condition} holds. */
     protected final void checkUsage(boolean condition, String message) {
         if (!condition) {

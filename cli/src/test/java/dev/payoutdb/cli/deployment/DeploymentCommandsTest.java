@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.deployment;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +56,9 @@ class DeploymentCommandsTest {
         CommandRun.run("revoke", "--topology", topology, "--name", "router-east")
                 .expectExit(0);
         TopologyFile file = TopologyFile.read(Path.of(topology));
-        assertThat(file).isEqualTo(original.withRevokedCertificate(TopologyFile.formatSerialNumber(exposed)).withCertificateGeneration("router-east", 1));
+        assertThat(file)
+                .isEqualTo(original.withRevokedCertificate(TopologyFile.formatSerialNumber(exposed))
+                        .withCertificateGeneration("router-east", 1));
         assertThat(new TopologySource(file).isRevoked(exposed)).isTrue();
         assertThat(new TopologySource(file).isRevoked(secrets.readCertificate()))
                 .isFalse();
@@ -76,14 +78,16 @@ class DeploymentCommandsTest {
         CommandRun.run("rotate-authority", "trust", "--topology", topology).expectExit(0);
         CommandRun.run("rotate-authority", "issue", "--topology", topology).expectExit(0);
 
-        CommandRun.run("revoke", "--topology", topology, "--name", "gateway-east").expectExit(0);
+        CommandRun.run("revoke", "--topology", topology, "--name", "gateway-east")
+                .expectExit(0);
         X509Certificate replacement = secrets.readCertificate();
         Files.delete(secrets.getCertificate());
         CommandRun.run("init", "--topology", topology).expectExit(0);
 
         TopologySource source = new TopologySource(TopologyFile.read(Path.of(topology)));
         assertThat(List.of(original, renewed)).allMatch(source::isRevoked);
-        assertThat(List.of(replacement, secrets.readCertificate(), peer.readCertificate())).noneMatch(source::isRevoked);
+        assertThat(List.of(replacement, secrets.readCertificate(), peer.readCertificate()))
+                .noneMatch(source::isRevoked);
     }
 
     @Test
@@ -93,7 +97,8 @@ class DeploymentCommandsTest {
         Files.delete(tokenFile);
 
         CommandRun.run("revoke", "--topology", topology, "--name", "node-0-0").expectExit(0);
-        assertThat(directory.resolve("secrets/processes/node-0-0/transport-certificate.pem")).exists();
+        assertThat(directory.resolve("secrets/processes/node-0-0/transport-certificate.pem"))
+                .exists();
         CommandRun.run("init", "--topology", topology).expectExit(0);
         assertThat(tokenFile).doesNotExist();
     }

@@ -48,8 +48,8 @@ public record TopologyFile(
         settings = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(settings, Map.of())));
         secretsDirectory = Objects.requireNonNullElse(secretsDirectory, "secrets");
         revokedCertificates = Objects.requireNonNullElse(revokedCertificates, List.of());
-        certificateGenerations =
-                Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(certificateGenerations, Map.of())));
+        certificateGenerations = Collections.unmodifiableMap(
+                new TreeMap<>(Objects.requireNonNullElse(certificateGenerations, Map.of())));
     }
 
     /** Reads {@code path}, and throws a {@link ConfigurationException} that names the field if it is invalid. */
@@ -155,7 +155,15 @@ public record TopologyFile(
 
     private TopologyFile withRevocations(List<String> serialNumbers, Map<String, Integer> generations) {
         return new TopologyFile(
-                clusterId, signOff, shardWitnessGroups, settings, provider, secretsDirectory, serialNumbers, generations, processes);
+                clusterId,
+                signOff,
+                shardWitnessGroups,
+                settings,
+                provider,
+                secretsDirectory,
+                serialNumbers,
+                generations,
+                processes);
     }
 
     /** Returns the serial number of {@code certificate} as an element of {@code revokedCertificates}. */

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.config;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -25,6 +24,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -91,9 +91,11 @@ final class TopologyJson {
         }
         // Serial numbers are unique, but another cluster can have the same process names.
         if (root.path("cluster_id").asText().equals(file.clusterId())) {
-            for (Map.Entry<String, JsonNode> entry : root.path("certificate_generations").properties()) {
+            for (Map.Entry<String, JsonNode> entry :
+                    root.path("certificate_generations").properties()) {
                 if (entry.getValue().asInt() > 0) {
-                    merged = merged.withCertificateGeneration(entry.getKey(), entry.getValue().asInt());
+                    merged = merged.withCertificateGeneration(
+                            entry.getKey(), entry.getValue().asInt());
                 }
             }
         }

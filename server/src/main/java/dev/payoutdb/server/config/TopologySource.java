@@ -1,11 +1,11 @@
 package dev.payoutdb.server.config;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.payoutdb.core.topology.Topology;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,7 +68,8 @@ public final class TopologySource {
     public boolean isRevoked(X509Certificate certificate) {
         Version version = current;
         return version.revokedSerialNumbers().contains(certificate.getSerialNumber())
-                || CertificateGenerations.isSuperseded(certificate, version.file().certificateGenerations());
+                || CertificateGenerations.isSuperseded(
+                        certificate, version.file().certificateGenerations());
     }
 
     /** Adopts {@code next}, or throws a {@link ConfigurationException} if a running process cannot. */

@@ -167,7 +167,7 @@ public final class Coordinator {
                     .forEach(declaration ->
                             reply.addLostSites(declaration.toBuilder().clearEarlier()));
             if (request.getSiteRecords()) {
-                reply.putAllSiteRecords(cluster.getSiteRecordsMap());
+                reply.putAllSiteRecords(cluster.getSiteRecordsMap()).setSiteRecordsAgeMs(records.getSitesAgeMs());
             }
             if (request.getAllShards()) {
                 reply.putAllShards(cluster.getShardsMap());

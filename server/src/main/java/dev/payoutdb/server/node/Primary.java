@@ -468,7 +468,8 @@ final class Primary implements NodeRole, WitnessRetention {
                 .addAllOwedTotals(state.getOwedTotals())
                 .setOutboxPaused(header.getOutboxPaused())
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
-                .setPauseVersion(header.getLastPause().getPosition());
+                .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
+                .setPauseAgeMs(context.stateMachine().getPauseAgeMs());
         findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);
         quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));
         context.getProcessNames(ProcessKind.GATEWAY)

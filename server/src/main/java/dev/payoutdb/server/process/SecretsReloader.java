@@ -75,7 +75,8 @@ final class SecretsReloader {
         try {
             if (!checksums.equals(transportChecksums)) {
                 if (topologySource.isRevoked(secrets.verify(topologySource.getTopology(), processName))) {
-                    throw new ConfigurationException(secrets.getCertificate() + " is in revoked_certificates, or below certificate_generations.");
+                    throw new ConfigurationException(secrets.getCertificate()
+                            + " is in revoked_certificates, or below certificate_generations.");
                 }
                 identity.reload();
                 transportChecksums = checksums;

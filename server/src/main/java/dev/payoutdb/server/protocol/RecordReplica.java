@@ -37,6 +37,7 @@ public final class RecordReplica implements Network.Receiver {
     private final boolean isCoordinator;
     private final Consumer<ClusterRecords> onChanged;
     private final List<Runnable> copyCallbacks = new ArrayList<>();
+    private final ValueAge<List<DeclareSite>> sitesAge;
     private ClusterRecords records;
     private long fullDigest;
     private long tokenDigest;
@@ -50,6 +51,7 @@ public final class RecordReplica implements Network.Receiver {
         this.isCoordinator = isCoordinator;
         this.onChanged = onChanged;
         records = stored;
+        sitesAge = new ValueAge<>(environment.loop());
         updateDigests();
     }
 
@@ -60,6 +62,11 @@ public final class RecordReplica implements Network.Receiver {
 
     public ClusterRecords getRecords() {
         return records;
+    }
+
+    /** Returns a lower bound of the time since the last change of any site's record. */
+    public long getSitesAgeMs() {
+        return sitesAge.getAgeMs(records.getSitesList());
     }
 
     /** Returns whether this copy has included those of two coordinators since this process started. */
@@ -108,6 +115,9 @@ public final class RecordReplica implements Network.Receiver {
         mergeRecords(exchange.getRecords());
         boolean includesSites = exchange.getIncludesSites();
         boolean differs = exchange.getDigest() != (includesSites ? fullDigest : tokenDigest);
+        if (includesSites && !differs) {
+            sitesAge.observeValue(records.getSitesList(), exchange.getSitesAgeMs());
+        }
         if (!exchange.getIsReply()) {
             sendExchange(peer, true, includesSites, differs);
             return;
@@ -139,6 +149,7 @@ public final class RecordReplica implements Network.Receiver {
                 .setIsReply(isReply)
                 .setIncludesSites(includesSites)
                 .setDigest(includesSites ? fullDigest : tokenDigest)
+                .setSitesAgeMs(includesSites ? getSitesAgeMs() : 0)
                 .setCurrent(current);
         if (includesRecords) {
             exchange.setRecords(

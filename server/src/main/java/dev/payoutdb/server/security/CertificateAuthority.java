@@ -1,7 +1,7 @@
 package dev.payoutdb.server.security;
 
-import dev.payoutdb.server.config.CertificateGenerations;
 import com.google.common.net.InetAddresses;
+import dev.payoutdb.server.config.CertificateGenerations;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.storage.disk.DurableFiles;
 import java.io.IOException;
@@ -118,7 +118,11 @@ final class CertificateAuthority {
             throws IOException, GeneralSecurityException {
         KeyPair keys = generateKeyPair();
         X509v3CertificateBuilder builder = createBuilder(
-                        certificate.getSubjectX500Principal(), subject, keys.getPublic(), CERTIFICATE_VALIDITY, generation)
+                        certificate.getSubjectX500Principal(),
+                        subject,
+                        keys.getPublic(),
+                        CERTIFICATE_VALIDITY,
+                        generation)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(new KeyPurposeId[] {

@@ -43,7 +43,11 @@ public final class DeploymentSecrets {
     private final CertificateAuthority httpsAuthority;
 
     /** The initial API credentials. A token is null if its file has been removed. */
-    public record Tokens(@Nullable String clientToken, @Nullable String auditorToken, @Nullable String operatorToken, @Nullable String backupToken) {
+    public record Tokens(
+            @Nullable String clientToken,
+            @Nullable String auditorToken,
+            @Nullable String operatorToken,
+            @Nullable String backupToken) {
         @Override
         public String toString() {
             return "Tokens[redacted]";
@@ -114,7 +118,8 @@ public final class DeploymentSecrets {
                     deployment.generateProcessSecrets(coordinator, null);
                 }
             }
-            DurableFiles.writePrivateFile(getHttpsAuthorityFile(directory), deployment.httpsAuthority.getCertificatePem());
+            DurableFiles.writePrivateFile(
+                    getHttpsAuthorityFile(directory), deployment.httpsAuthority.getCertificatePem());
         } catch (IOException | GeneralSecurityException e) {
             throw new ConfigurationException("Cannot replace the keys in %s: %s".formatted(directory, e), e);
         }
@@ -176,7 +181,9 @@ public final class DeploymentSecrets {
         if (!Files.exists(secrets.getCertificate())) {
             DurableFiles.writePrivateFile(secrets.getAuthorityCertificate(), transportAuthority.getCertificatePem());
             writeKeyPair(
-                    transportAuthority.issue(subject, List.of(), generation), secrets.getCertificate(), secrets.getPrivateKey());
+                    transportAuthority.issue(subject, List.of(), generation),
+                    secrets.getCertificate(),
+                    secrets.getPrivateKey());
         }
         secrets.verify(topology, process.name());
         boolean servesHttps = process.kind() == ProcessKind.ROUTER

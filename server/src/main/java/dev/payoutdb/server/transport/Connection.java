@@ -130,8 +130,10 @@ final class Connection {
     }
 
     private static SSLPeerUnverifiedException createRevocationError(X509Certificate certificate) {
-        return new SSLPeerUnverifiedException("The certificate of %s is in revoked_certificates, or below certificate_generations: %s"
-                .formatted(certificate.getSubjectX500Principal(), TopologyFile.formatSerialNumber(certificate)));
+        return new SSLPeerUnverifiedException(
+                "The certificate of %s is in revoked_certificates, or below certificate_generations: %s"
+                        .formatted(
+                                certificate.getSubjectX500Principal(), TopologyFile.formatSerialNumber(certificate)));
     }
 
     boolean isEstablished() {

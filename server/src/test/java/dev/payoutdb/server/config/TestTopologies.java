@@ -48,7 +48,8 @@ public final class TestTopologies {
                 Map.of(),
                 new ProviderConfig("http://" + allocateAddress(), 1_000, 0),
                 "secrets",
-                List.of(), Map.of(),
+                List.of(),
+                Map.of(),
                 processes);
     }
 

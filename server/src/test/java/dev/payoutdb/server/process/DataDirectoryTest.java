@@ -1,6 +1,5 @@
 package dev.payoutdb.server.process;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +34,8 @@ class DataDirectoryTest {
                 topology.settings(),
                 topology.provider(),
                 "secrets",
-                List.of(), Map.of(),
+                List.of(),
+                Map.of(),
                 topology.processes());
 
         assertThatThrownBy(() -> openDirectory(topology, "node-0-1")).hasMessageContaining("has name=node-0-0");

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.process;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.runtime.Conditions;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,7 +61,8 @@ class TopologyReloaderTest {
                 original.settings(),
                 original.provider(),
                 "secrets",
-                List.of(), Map.of(),
+                List.of(),
+                Map.of(),
                 original.processes());
 
         for (TopologyFile next : List.of(

@@ -3,11 +3,13 @@ package dev.payoutdb.simulation.history;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.server.node.admin.OperatorActions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -232,7 +234,7 @@ public final class LogModel {
 
     private void applyOperatorAction(OperatorAction action, long position) {
         if (action.getSetOutboxPaused()) {
-            pauseVersion = position;
+            pauseVersion = OperatorActions.computePauseVersion(Protos.createPoint(getEpoch(), position));
         } else if (action.hasSetOutboxPaused()) {
             awaitsLostOrders = false;
         } else if (action.hasSignOffLedgerEpoch()) {

@@ -169,6 +169,32 @@ class OperatorRequestTest extends Scenario {
     }
 
     @SeededTest
+    void reportsThePausesAgeAcrossAFailover(long seed) {
+        start(seed);
+        performAction(Site.EAST, PAUSE);
+        cluster.runFor(10_000);
+        performAction(Site.EAST, PAUSE);
+        assertThat(readPauseAgeMs()).isLessThan(1_000);
+        cluster.runFor(10_000);
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(1_000);
+        assertThat(readPauseAgeMs()).isBetween(10_000L, 20_000L);
+        performAction(Site.WEST, RESUME);
+    }
+
+    @SeededTest
+    void reportsTheSitesAgeThroughARestartedCoordinator(long seed) {
+        start(seed);
+        cluster.runFor(10_000);
+        assertThat(declareSite(Site.EAST, true).get()).isInstanceOf(Result.Success.class);
+        assertThat(readSites().getSiteRecordsAgeMs()).isLessThan(1_000);
+        cluster.runFor(10_000);
+        restart(getMachine("coordinator-east"));
+        cluster.runFor(3_000);
+        assertThat(readSites().getSiteRecordsAgeMs()).isBetween(13_000L, 20_000L);
+    }
+
+    @SeededTest
     void recordsEachOfEqualConcurrentActions(long seed) {
         start(seed, new ClusterConfig().setManualSignOff(true));
         awaitPromotionAfter(firstPrimary::crash);
@@ -293,12 +319,18 @@ class OperatorRequestTest extends Scenario {
                 (router, callback) -> router.declareSite(declaration, expectedVersion, Operator.TIMEOUT_MS, callback));
     }
 
+    private long readPauseAgeMs() {
+        return readPrimaryStatus(Site.WEST).orElseThrow().getPrimaryStatus().getPauseAgeMs();
+    }
+
     private DeclareSite readSiteRecord() {
+        return readSites().getSiteRecordsOrDefault(Site.CENTRAL.getName(), DeclareSite.getDefaultInstance());
+    }
+
+    private CoordinatorReply readSites() {
         Supplier<Result<CoordinatorReply>> result =
                 callRouter(Site.EAST, (router, callback) -> router.readSites(Operator.TIMEOUT_MS, callback));
-        return Results.findValue(result.get())
-                .orElseThrow()
-                .getSiteRecordsOrDefault(Site.CENTRAL.getName(), DeclareSite.getDefaultInstance());
+        return Results.findValue(result.get()).orElseThrow();
     }
 
     private Optional<NodeStatus> readPrimaryStatus(Site site) {

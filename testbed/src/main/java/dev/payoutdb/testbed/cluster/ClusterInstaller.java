@@ -91,7 +91,8 @@ final class ClusterInstaller {
                 spec.settings(),
                 provider,
                 "../secrets",
-                List.of(), Map.of(),
+                List.of(),
+                Map.of(),
                 layout.getProcesses());
     }
 

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.admin;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 public final class OperatorActions {
     private static final String LOST_ORDERS_REASON =
             "Paused by the sign-off of a restore or forced failover, until the lost orders are repeated";
+    private static final long EPOCH_MODULUS = 10_000;
 
     private final ShardState state;
     private final CommitLog commitLog;
@@ -153,9 +155,20 @@ public final class OperatorActions {
         return () -> AdminResult.newBuilder().setPauseVersion(pauseVersion);
     }
 
-    /** Returns the position of the last pause, which may not be committed yet. */
+    /**
+     * Returns the version of the pause at {@code point}. It includes the epoch's last four digits, because a forced failover or
+     * a restore reuses positions. It stays exact as a JSON number.
+     */
+    public static long computePauseVersion(LogPoint point) {
+        return point.getPosition() == 0 ? 0 : point.getPosition() * EPOCH_MODULUS + point.getEpoch() % EPOCH_MODULUS;
+    }
+
+    /** Returns the version of the last pause, which may not be committed yet. */
     private long getPauseVersion() {
-        return Math.max(pausePosition, state.getHeader().getLastPause().getPosition());
+        return computePauseVersion(
+                pausePosition > 0
+                        ? Protos.createPoint(commitLog.getEpoch(), pausePosition)
+                        : state.getHeader().getLastPause());
     }
 
     /** Refuses a delayed message. A router that still waits for the reply sends a new one. */

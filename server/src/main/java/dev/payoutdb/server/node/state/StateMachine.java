@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.ValueAge;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -34,6 +35,7 @@ public final class StateMachine {
     private final KeyValueStore store;
     private final ShardLog log;
     private final ShardState state;
+    private final ValueAge<LogPoint> pauseAge;
 
     private final List<Runnable> idleWaiters = new ArrayList<>();
     private ApplyPipeline pipeline;
@@ -63,6 +65,8 @@ public final class StateMachine {
         this.store = store;
         this.log = log;
         state = new ShardState(store, environment.getTopology().getClusterId(), shard);
+        pauseAge = new ValueAge<>(environment.loop());
+        pauseAge.observeValue(state.getHeader().getLastPause(), 0);
 
         lastWriteAtMs = environment.loop().monotonicMillis();
         pipeline = createPipeline();
@@ -177,6 +181,11 @@ public final class StateMachine {
                 this::applyCommitted);
     }
 
+    /** Returns a lower bound of the time since the last pause of the outbox was applied. */
+    public long getPauseAgeMs() {
+        return pauseAge.getAgeMs(state.getHeader().getLastPause());
+    }
+
     public ShardState getState() {
         return state;
     }
@@ -215,6 +224,7 @@ public final class StateMachine {
             suspendAfterDamage(e);
             return;
         }
+        pauseAge.observeValue(state.getHeader().getLastPause(), 0);
         detectUnlistedMissingBodies();
         if (!isInFailover()) {
             gapSpilled = false;

@@ -32,6 +32,9 @@ public final class AdminClient {
     /** Outlasts an automatic failover. */
     static final long TIMEOUT_MS = 5_000;
 
+    /** Exceeds the transit time of a reply with an age, which its reader must subtract from that age. */
+    private static final long COMMIT_WAIT_MS = 200;
+
     static final AdminRequest LIST_LEDGERS = AdminRequest.newBuilder()
             .setListLedgers(LedgerListing.getDefaultInstance())
             .build();
@@ -138,6 +141,14 @@ public final class AdminClient {
                         ? token.advance(shard, applied.getEpoch(), applied.getPosition())
                         : token.merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition())));
         router.findPrimary(shard).ifPresent(exchange::setServedBy);
+    }
+
+    /**
+     * Delays the success of a change by {@link #COMMIT_WAIT_MS}. A caller that reverses it at once can then prove from its age
+     * that it precedes the call. See journal/delayed-operator-requests.md.
+     */
+    <T> Future<T> addCommitWait(Future<T> change) {
+        return change.compose(result -> delay(COMMIT_WAIT_MS).map(result));
     }
 
     Future<Void> delay(long delayMs) {

@@ -38,7 +38,10 @@ public final class ClusterEndpoints {
                         getSites(),
                         (json, site) -> writeSite(
                                 json, site, reply.getSiteRecordsOrDefault(site, DeclareSite.getDefaultInstance())),
-                        json -> json.writeNullField("next_cursor")));
+                        json -> {
+                            json.writeNumberField("age_ms", reply.getSiteRecordsAgeMs());
+                            json.writeNullField("next_cursor");
+                        }));
     }
 
     public void declareSite(Exchange exchange, boolean lost) {
@@ -58,7 +61,7 @@ public final class ClusterEndpoints {
                             ? 0
                             : request.getExpectedVersion("the site's version from GET /v1/sites");
                     exchange.continueAfter(
-                            client.declareSite(declaration, expectedVersion),
+                            client.addCommitWait(client.declareSite(declaration, expectedVersion)),
                             stored -> exchange.reply(200, json -> writeSite(json, site, stored)));
                 });
     }

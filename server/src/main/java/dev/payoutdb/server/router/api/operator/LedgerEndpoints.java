@@ -5,6 +5,7 @@ import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.WithheldKeys;
@@ -113,8 +114,10 @@ public final class LedgerEndpoints {
     }
 
     private void commitAction(Exchange exchange, LedgerId id, OperatorAction.Builder action) {
+        Future<AdminResult> change = client.performAction(exchange, id.shard(), action.build());
         exchange.continueAfter(
-                client.performAction(exchange, id.shard(), action.build()),
+                // A sign-off can pause the outbox.
+                action.hasSignOffLedgerEpoch() ? client.addCommitWait(change) : change,
                 result -> replyLedger(exchange, new Ledger(id, result.getLedger())));
     }
 

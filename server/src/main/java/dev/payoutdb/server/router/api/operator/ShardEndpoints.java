@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -80,9 +81,10 @@ public final class ShardEndpoints {
                                     : request.getExpectedVersion(
                                             "the pause_version from the pause's reply or from GET /v1/shards/"
                                                     + shard));
+            Future<AdminResult> change = client.performActions(exchange, shard, actions)
+                    .map(results -> AdminClient.requireOk(results.getFirst()));
             exchange.continueAfter(
-                    client.performActions(exchange, shard, actions)
-                            .map(results -> AdminClient.requireOk(results.getFirst())),
+                    paused ? client.addCommitWait(change) : change,
                     result -> exchange.replyObject(json -> {
                         json.writeNumberField("shard", shard);
                         json.writeBooleanField("outbox_paused", paused);

@@ -152,6 +152,7 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         writeOptionalNumber(json, "late_receipt_count", known, status.getLateReceiptCount());
         json.writeObjectField("outbox_paused", known ? status.getOutboxPaused() : null);
         writeOptionalNumber(json, "pause_version", known, status.getPauseVersion());
+        writeOptionalNumber(json, "pause_age_ms", known, status.getPauseAgeMs());
         writePlacement(json, status);
         writeArray(json, "nodes", nodes, this::writeNode);
         writeArray(json, "witnesses", status.getWitnessesList(), (_, witness) -> {
