@@ -29,6 +29,9 @@ another number in `myid` for damage.
 its topology; and by a starting coordinator, which keeps its data. Rewriting `myid` was rejected, because during the restarts two members would
 have one server ID.
 
-**Cost.** A coordinator whose `myid` is damaged into another valid number does not start until it gets an empty directory.
+My first version refused every other valid number in `myid`. `StoreFaultIT` then flipped a 3 into a 2, and the coordinator did not start. The file
+`myid-copy` now tells the two apart.
+
+**Cost.** The coordinators' order can never change.
 
 **Tests.** `DeploymentCommandsTest.refusesZooKeeperIdThatReordersCoordinators`, and `EnsembleFilesTest.doesNotTakeAnotherMemberIndexForDamage`.

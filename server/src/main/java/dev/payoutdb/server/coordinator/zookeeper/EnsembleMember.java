@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.storage.disk.Directories;
+import dev.payoutdb.storage.disk.DurableFiles;
 import dev.payoutdb.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,9 @@ final class EnsembleMember implements AutoCloseable {
 
     private static final String DATABASE_DIRECTORY_NAME = "version-2";
     private static final String SERVER_ID_FILE_NAME = "myid";
+    /** Has the server ID twice, which tells a damaged {@code myid} from a changed topology. Release 0.4.0 did not write it. */
+    private static final String SERVER_ID_COPY_FILE_NAME = "myid-copy";
+
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
 
@@ -84,13 +88,17 @@ final class EnsembleMember implements AutoCloseable {
         String storedId = Files.exists(file)
                 ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
                 : "";
+        Path copyFile = config.dataDirectory().resolve(SERVER_ID_COPY_FILE_NAME);
+        boolean hasCopy = Files.exists(copyFile);
+        boolean matchesCopy =
+                hasCopy && Files.readString(copyFile, StandardCharsets.ISO_8859_1).equals(storedId + " " + storedId);
         if (storedId.isEmpty()) {
             Files.writeString(file, serverId, StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
             // ZooKeeper would create this directory without making it durable.
             Directories.createPrivateDirectory(config.dataDirectory().resolve(DATABASE_DIRECTORY_NAME));
             disk.syncDirectory();
         } else if (!storedId.equals(serverId)) {
-            if (IntStream.range(0, EnsembleConfig.MEMBER_COUNT)
+            if ((matchesCopy || !hasCopy) && IntStream.range(0, EnsembleConfig.MEMBER_COUNT)
                     .anyMatch(index -> storedId.equals(Long.toString(EnsembleProperties.toServerId(index))))) {
                 throw new IllegalStateException(
                         "its data is that of member %s of 3 in the order of zookeeper.id, and the topology makes it member %s. Restore the coordinators' IDs, and give a replacement the ID of its predecessor. If they are unchanged, start it on an empty directory."
@@ -98,6 +106,9 @@ final class EnsembleMember implements AutoCloseable {
             }
             throw new IOException(new DamagedDatabaseException(
                     new IOException("file=%s does not have serverId=%s".formatted(file, serverId))));
+        }
+        if (!matchesCopy) {
+            DurableFiles.writePrivateFile(copyFile, serverId + " " + serverId);
         }
     }
 
