@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.EventLoop;
@@ -27,13 +28,19 @@ import java.util.function.Supplier;
 
 /**
  * A small, complete adapter for the API of docs/bank-provider.md, to copy and change. Each call blocks its own virtual
- * thread, and opens its own connection.
+ * thread, and opens its own connection. It uses the JDK's trust store, no client certificate and no proxy.
  */
 public final class ExampleAdapter implements BankProvider {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final int TIMEOUT_MS = 60_000;
+    private static final int TIMEOUT_MS = 120_000;
+    private static final int MAX_LOOKUP_PAGES = 1_000;
     private static final int MAX_REPLY_BYTES = 12 << 20;
     private static final long PROBE_INTERVAL_MS = 5_000;
+
+    static {
+        // HttpURLConnection would reuse a connection that the bank closes without saying so, and lose a submission in it.
+        System.setProperty("http.keepAlive", "false");
+    }
 
     private final BankProviderConfig config;
     private final EventLoop loop;
@@ -86,7 +93,25 @@ public final class ExampleAdapter implements BankProvider {
 
     @Override
     public void lookUpReceipts(List<String> keys, Consumer<ReadResult> onResult) {
-        runOffLoop(() -> readPage("/v1/receipts/lookup", Map.of("idempotency_keys", keys), "receipts"), onResult);
+        runOffLoop(() -> readLookup(keys), onResult);
+    }
+
+    /** A missing receipt can cause a resend, so a lookup has all its pages or fails. */
+    private ReadResult readLookup(List<String> keys) {
+        List<Receipt> receipts = new ArrayList<>();
+        Map<String, Object> body = Map.of("idempotency_keys", keys);
+        for (int pageIndex = 0; pageIndex < MAX_LOOKUP_PAGES; pageIndex++) {
+            ReadResult result = readPage("/v1/receipts/lookup", body, "receipts");
+            if (!(result instanceof ReadResult.Page page) || page.receipts() == null) {
+                return result;
+            }
+            receipts.addAll(page.receipts());
+            if (page.nextCursor() == null || page.nextCursor().isEmpty()) {
+                return new ReadResult.Page(receipts, "");
+            }
+            body = Map.of("idempotency_keys", keys, "cursor", page.nextCursor());
+        }
+        return new ReadResult.Failed("The pages of the lookup do not end");
     }
 
     @Override
@@ -112,7 +137,12 @@ public final class ExampleAdapter implements BankProvider {
                 return new SubmitResult.NotWritten("The deadline has passed");
             }
             mayBeWritten = true;
-            return sendRequest(connection, json) == 429
+            int status = sendRequest(connection, json);
+            if (status == 401 || config.notProcessedStatuses().contains(status)) {
+                reachable = status != 401;
+                return new SubmitResult.Rejected("HTTP status " + status, List.of(400, 403, 422, 451).contains(status));
+            }
+            return status == 429
                     ? new SubmitResult.Throttled(readRetryAfterMs(connection))
                     : new SubmitResult.Answered(parseReceipts(readReply(connection), "receipts"));
         } catch (IOException e) {
@@ -125,8 +155,12 @@ public final class ExampleAdapter implements BankProvider {
         try {
             byte[] json = body.isEmpty() ? new byte[0] : JSON.writeValueAsBytes(body);
             HttpURLConnection connection = openConnection(target, json.length);
-            if (sendRequest(connection, json) == 429) {
+            int status = sendRequest(connection, json);
+            if (status == 429) {
                 return new ReadResult.Throttled(readRetryAfterMs(connection));
+            }
+            if (target.contains("&cursor=") && List.of(400, 410, 422).contains(status)) {
+                return ReadResult.Failed.CURSOR_REJECTED;
             }
             JsonNode reply = readReply(connection);
             return new ReadResult.Page(
@@ -212,10 +246,17 @@ public final class ExampleAdapter implements BankProvider {
             if (receiptId.isEmpty() || (!result.matches("paid|declined") && returnedId.isEmpty())) {
                 throw new InvalidPayoutException("receipt_id or result", "is unreadable");
             }
-            return BankProvider.createReceipt(echoed, receiptId, result.equals("declined")).toBuilder()
-                    .setCode(item.path("code").asText(""))
-                    .setReturnedReceiptId(returnedId)
-                    .build();
+            PayoutValidator.validateKey("idempotency_key", echoed.getIdempotencyKey());
+            PayoutValidator.validateAccountId("account_id", echoed.getAccountId());
+            if (echoed.getAmountMinor() <= 0) {
+                throw new InvalidPayoutException("amount_minor", "must be positive");
+            }
+            String code = item.path("code").asText("");
+            return returnedId.isEmpty()
+                    ? BankProvider.createReceipt(echoed, receiptId, result.equals("declined")).toBuilder()
+                            .setCode(code)
+                            .build()
+                    : BankProvider.createReturn(echoed, receiptId, returnedId, code);
         } catch (InvalidPayoutException e) {
             return BankProvider.createInvalidReceipt(
                     item.path("idempotency_key").asText(""), receiptId, item.has("replaces"), e.getMessage());

@@ -3,12 +3,29 @@ package dev.payoutdb.cli.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.cli.CommandRun;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import dev.payoutdb.server.gateway.BankProviderConfig;
+import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.testbed.provider.ProviderServer;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,19 +79,83 @@ class CheckAdapterCommandTest {
                 .contains("gave Unknown");
     }
 
-    private CommandRun checkAdapter(String original, String replacement, String bankSettings) throws IOException {
+    @Test
+    void exampleReadsEveryLookupPageOnItsOwnConnectionAndReportsRejectedCursor() throws Exception {
+        String receipt =
+                "{'idempotency_key': 'k', 'account_id': 'w', 'amount_minor': 1, 'currency': 'USD', 'receipt_id': 'r', 'result': 'paid'}";
+        // These replies do not say that their connections will not be read again.
+        List<String> replies = List.of(
+                "200 {'receipts': [], 'next_cursor': 'second'}", "200 {'receipts': [" + receipt + "]}", "410 {}");
+        AtomicBoolean runsTasks = new AtomicBoolean();
+        EventLoop loop = (EventLoop) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {EventLoop.class}, (_, _, arguments) -> {
+                    if (runsTasks.get()) {
+                        ((Runnable) arguments[0]).run();
+                    }
+                    return null;
+                });
+        List<Socket> sockets = new ArrayList<>();
+        try (URLClassLoader loader = compileAdapter("final class", "final class");
+                ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            listener.setSoTimeout(30_000);
+            BankProvider adapter = loader.loadClass("ExampleAdapter$Factory")
+                    .asSubclass(BankProviderFactory.class)
+                    .getConstructor()
+                    .newInstance()
+                    .createProvider(
+                            new BankProviderConfig(
+                                    "example",
+                                    URI.create("http://127.0.0.1:" + listener.getLocalPort()),
+                                    "secret",
+                                    new BankProvider.Limits(10, 0),
+                                    Set.of(),
+                                    false,
+                                    BankProviderConfig.Connection.DIRECT),
+                            loop);
+            // The adapter's first task, which starts its probes, is dropped.
+            runsTasks.set(true);
+            CompletableFuture<ReadResult> lookup = new CompletableFuture<>();
+            CompletableFuture<ReadResult> log = new CompletableFuture<>();
+            adapter.lookUpReceipts(List.of("k"), result -> {
+                lookup.complete(result);
+                adapter.readReceiptLog("expired", log::complete);
+            });
+            for (String reply : replies) {
+                sockets.add(listener.accept());
+                String body = reply.substring(4).replace('\'', '"');
+                sockets.getLast()
+                        .getOutputStream()
+                        .write("HTTP/1.1 %.3s X\r\nContent-Length: %d\r\n\r\n%s"
+                                .formatted(reply, body.length(), body)
+                                .getBytes(StandardCharsets.UTF_8));
+            }
+            assertThat(((ReadResult.Page) lookup.get(30, TimeUnit.SECONDS)).receipts())
+                    .hasSize(1);
+            assertThat(log.get(30, TimeUnit.SECONDS)).isEqualTo(ReadResult.Failed.CURSOR_REJECTED);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private URLClassLoader compileAdapter(String original, String replacement) throws IOException {
         String source = Files.readString(EXAMPLE_DIRECTORY.resolve("ExampleAdapter.java"));
         assertThat(source).contains(original);
         Path sourcePath =
                 Files.writeString(directory.resolve("ExampleAdapter.java"), source.replace(original, replacement));
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", sourcePath.toString()))
                 .isZero();
-        Path tokenFile = Files.writeString(directory.resolve("token"), "secret\n");
-        ClassLoader parent = Thread.currentThread().getContextClassLoader();
         URL[] classPath = {
             directory.toUri().toURL(), EXAMPLE_DIRECTORY.normalize().toUri().toURL()
         };
-        try (URLClassLoader loader = new URLClassLoader(classPath, parent);
+        return new URLClassLoader(classPath, Thread.currentThread().getContextClassLoader());
+    }
+
+    private CommandRun checkAdapter(String original, String replacement, String bankSettings) throws IOException {
+        Path tokenFile = Files.writeString(directory.resolve("token"), "secret\n");
+        ClassLoader parent = Thread.currentThread().getContextClassLoader();
+        try (URLClassLoader loader = compileAdapter(original, replacement);
                 ProviderServer bank =
                         ProviderServer.start(directory.resolve("bank"), "127.0.0.1", 0, "secret", bankSettings)) {
             Thread.currentThread().setContextClassLoader(loader);

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.payoutdb.core.payout.RequestHash;
@@ -173,9 +174,74 @@ class HttpBankProviderTest extends AdapterFixture {
     void stopsSendingTheExpectationToAProviderThatLacksIt(int expectationStatus) throws Exception {
         try (SocketBank bank = connectSocketBank()) {
             bank.expectationStatus = expectationStatus;
-            submitAfterIdlePeriod(bank, 10_000);
-            assertThat(submitAfterIdlePeriod(bank, 10_000)).isInstanceOf(SubmitResult.Answered.class);
-            assertThat(bank.getExpectationCount()).isEqualTo(1);
+            // Silence may also be a dead connection, so the first body must not follow it.
+            assertThat(submitAfterIdlePeriod(bank, 3_000)).isInstanceOf(SubmitResult.NotWritten.class);
+            assertThat(bank.getBodyCount()).isZero();
+            for (int round = 0; round < 2; round++) {
+                assertThat(submitAfterIdlePeriod(bank, 10_000)).isInstanceOf(SubmitResult.Answered.class);
+            }
+            assertThat(bank.getExpectationCount()).isEqualTo(expectationStatus == 417 ? 1 : 2);
+        }
+    }
+
+    @Test
+    void isNotReadyWhileAWebApplicationAnswersEveryGet() throws IOException {
+        AtomicInteger probeCount = new AtomicInteger();
+        HttpServer site = startServer(exchange -> {
+            probeCount.incrementAndGet();
+            sendText(exchange, 200, "<html>Portal</html>");
+        });
+        try (BankProvider misconfigured = openAdapter(site.getAddress().getPort(), TOKEN)) {
+            await().until(() -> probeCount.get() >= 3);
+            await().during(QUIET_PERIOD).until(() -> !misconfigured.isReady());
+        } finally {
+            site.stop(0);
+        }
+    }
+
+    @ParameterizedTest(name = "status={0}")
+    @CsvSource({"401, Rejected", "403, Unknown", "404, Unknown"})
+    void stopsSendingAtOnceWhenAWrittenSubmissionLosesAccess(int status, String expectedResult) throws Exception {
+        AtomicInteger currentStatus = new AtomicInteger(200);
+        HttpServer bank = startServer(exchange -> {
+            if (exchange.getRequestBody().readAllBytes().length > 0) {
+                currentStatus.set(status);
+            }
+            sendText(exchange, currentStatus.get(), "{\"data\": []}");
+        });
+        try {
+            replaceAdapter(bank.getAddress().getPort());
+            assertThat(submitPayouts(createBodies(8), 10_000).getClass().getSimpleName())
+                    .isEqualTo(expectedResult);
+            assertThat(adapter.isReady()).isFalse();
+            currentStatus.set(200);
+            await().until(adapter::isReady);
+        } finally {
+            bank.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"756.1234.5678.97", "0123/4567/8901", "0123\\/4567\\/8901", "jane.doe@examplebank"})
+    void masksEveryFormOfAccountNumberInAnError(String accountNumber) throws Exception {
+        HttpServer bank = startServer(exchange -> {
+            boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
+            sendText(exchange, isSubmission ? 422 : 200, isSubmission ? "No account " + accountNumber : "{}");
+        });
+        try {
+            replaceAdapter(bank.getAddress().getPort());
+            assertThat(submitPayouts(createBodies(1), 10_000))
+                    .isEqualTo(new SubmitResult.Unknown("HTTP status 422: No account ****"));
+        } finally {
+            bank.stop(0);
+        }
+    }
+
+    private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+        try (exchange) {
+            byte[] body = text.getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
         }
     }
 

@@ -90,16 +90,17 @@ final class EnsembleMember implements AutoCloseable {
                 : "";
         Path copyFile = config.dataDirectory().resolve(SERVER_ID_COPY_FILE_NAME);
         boolean hasCopy = Files.exists(copyFile);
-        boolean matchesCopy =
-                hasCopy && Files.readString(copyFile, StandardCharsets.ISO_8859_1).equals(storedId + " " + storedId);
+        boolean matchesCopy = hasCopy
+                && Files.readString(copyFile, StandardCharsets.ISO_8859_1).equals(storedId + " " + storedId);
         if (storedId.isEmpty()) {
             Files.writeString(file, serverId, StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
             // ZooKeeper would create this directory without making it durable.
             Directories.createPrivateDirectory(config.dataDirectory().resolve(DATABASE_DIRECTORY_NAME));
             disk.syncDirectory();
         } else if (!storedId.equals(serverId)) {
-            if ((matchesCopy || !hasCopy) && IntStream.range(0, EnsembleConfig.MEMBER_COUNT)
-                    .anyMatch(index -> storedId.equals(Long.toString(EnsembleProperties.toServerId(index))))) {
+            if ((matchesCopy || !hasCopy)
+                    && IntStream.range(0, EnsembleConfig.MEMBER_COUNT)
+                            .anyMatch(index -> storedId.equals(Long.toString(EnsembleProperties.toServerId(index))))) {
                 throw new IllegalStateException(
                         "its data is that of member %s of 3 in the order of zookeeper.id, and the topology makes it member %s. Restore the coordinators' IDs, and give a replacement the ID of its predecessor. If they are unchanged, start it on an empty directory."
                                 .formatted(storedId, serverId));

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeoutException;
  * <p>{@link #isEnabled} is thread-safe. The other methods run on one Vert.x context.
  */
 final class ContinueHandshake {
-    /** How long a provider that has never sent a 100 is given to send one, before the body follows without it. */
+    /** How long a provider that has never sent a 100 is given, after one timeout, before the body follows without it. */
     private static final long UNKNOWN_SUPPORT_TIMEOUT_MS = 250;
     /** After this many timeouts in succession, the provider may have stopped implementing the expectation. */
     private static final int MAX_CONSECUTIVE_TIMEOUTS = 5;
@@ -30,15 +30,23 @@ final class ContinueHandshake {
     }
 
     private final Vertx vertx;
+    private final Runnable onTimeout;
     private volatile Support support = Support.UNKNOWN;
     private int consecutiveTimeoutCount;
 
-    ContinueHandshake(Vertx vertx) {
+    /** {@code onTimeout} runs when a connection has turned out to be dead, or its provider to ignore the expectation. */
+    ContinueHandshake(Vertx vertx, Runnable onTimeout) {
         this.vertx = vertx;
+        this.onTimeout = onTimeout;
     }
 
     boolean isEnabled() {
         return support != Support.ABSENT;
+    }
+
+    /** Returns whether no body follows without a 100. Silence is first taken for a dead connection, even if support is unknown. */
+    boolean isRequired() {
+        return support == Support.IMPLEMENTED || (support == Support.UNKNOWN && consecutiveTimeoutCount == 0);
     }
 
     /**
@@ -48,14 +56,16 @@ final class ContinueHandshake {
      */
     Future<Void> writeHeaders(HttpClientRequest request, int bodyLength, long deadlineNanos) {
         Promise<Void> permission = Promise.promise();
-        boolean required = support == Support.IMPLEMENTED;
+        boolean required = isRequired();
         long remainingMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
         long timerId = vertx.setTimer(required ? remainingMs : Math.min(remainingMs, UNKNOWN_SUPPORT_TIMEOUT_MS), _ -> {
             if (!required) {
                 permission.tryComplete();
-            } else if (permission.tryFail(new TimeoutException("No status 100 before the send deadline"))
-                    && ++consecutiveTimeoutCount >= MAX_CONSECUTIVE_TIMEOUTS) {
-                support = Support.UNKNOWN;
+            } else if (permission.tryFail(new TimeoutException("No status 100 before the send deadline"))) {
+                if (++consecutiveTimeoutCount >= MAX_CONSECUTIVE_TIMEOUTS) {
+                    support = Support.UNKNOWN;
+                }
+                onTimeout.run();
             }
         });
         request.putHeader(HttpHeaders.EXPECT, HttpHeaders.CONTINUE)

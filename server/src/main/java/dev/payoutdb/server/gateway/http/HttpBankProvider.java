@@ -61,6 +61,10 @@ public final class HttpBankProvider implements BankProvider {
     private static final long MAX_REFUSAL_DELAY_MS = 30_000;
     /** These refuse the headers for a cause that the next request no longer has. */
     private static final Set<Integer> ADAPTED_STATUSES = Set.of(STATUS_TOO_LARGE, 417);
+
+    private static final int STATUS_UNAUTHORIZED = 401;
+    /** Statuses of a refused token or a lost route, which every further submission would get too. */
+    private static final Set<Integer> ACCESS_STATUSES = Set.of(403, 404, 405);
     /** Statuses that one payout of a request can cause. */
     private static final Set<Integer> CONTENT_STATUSES = Set.of(400, 403, 422, 451);
 
@@ -190,7 +194,12 @@ public final class HttpBankProvider implements BankProvider {
             }
             return new SubmitResult.NotWritten(reply.describeError());
         }
-        return notProcessedStatuses.contains(status)
+        // A 401 means that the request was not applied (RFC 9110). Like every refusal, it is verified before a resend.
+        boolean isRejection = status == STATUS_UNAUTHORIZED || notProcessedStatuses.contains(status);
+        if (status == STATUS_UNAUTHORIZED || (!isRejection && ACCESS_STATUSES.contains(status))) {
+            probe.reportFailure("A submission got " + reply.describeError());
+        }
+        return isRejection
                 ? new SubmitResult.Rejected(reply.describeError(), CONTENT_STATUSES.contains(status))
                 : new SubmitResult.Unknown(reply.describeError());
     }

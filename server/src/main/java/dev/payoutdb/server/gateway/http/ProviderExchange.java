@@ -31,8 +31,9 @@ final class ProviderExchange {
     static final int STATUS_THROTTLED = 429;
 
     private static final int MAX_ERROR_LENGTH = 300;
-    /** An error may quote an account number, which must not reach a log. */
-    private static final Pattern LONG_NUMBER = Pattern.compile("[0-9](?:[ -]?[0-9]){4,}");
+    /** An error may quote an account number, which must not reach a log: digits in any groups, or an address with an at sign. */
+    private static final Pattern LONG_NUMBER = Pattern.compile(
+            "[-\\w./,+\\\\]+(?:@|\\\\u0040)[-\\w.]+|[0-9](?:(?:[-./,_\\\\ ]{1,3}|[A-Z]{1,4})?[0-9]){4,}");
 
     /** {@code bodyWritten} is false if the provider replied to the request's headers alone. */
     record Reply(int status, MultiMap headers, Buffer body, boolean bodyWritten) {
@@ -71,11 +72,13 @@ final class ProviderExchange {
 
         /** Returns the status and the start of the body, as one line without long numbers. */
         String describeError() {
+            // The text is cut after the masking, because a cut number may no longer match.
             String text = CharMatcher.javaIsoControl()
                     .or(CharMatcher.whitespace())
-                    .trimAndCollapseFrom(body.getString(0, Math.min(body.length(), MAX_ERROR_LENGTH)), ' ');
+                    .trimAndCollapseFrom(body.getString(0, Math.min(body.length(), 2 * MAX_ERROR_LENGTH)), ' ');
+            String masked = LONG_NUMBER.matcher(text).replaceAll("****");
             return "HTTP status " + status
-                    + (text.isEmpty() ? "" : ": " + LONG_NUMBER.matcher(text).replaceAll("****"));
+                    + (text.isEmpty() ? "" : ": " + Ascii.truncate(masked, MAX_ERROR_LENGTH, ""));
         }
     }
 

@@ -85,9 +85,9 @@ final class ProviderHttpClient {
             Future<Void> _ = vertx.close();
             throw e;
         }
-        this.handshake = new ContinueHandshake(vertx);
+        this.handshake = new ContinueHandshake(vertx, pool::discardIdleConnections);
         schedulePeriodic(REPLENISH_INTERVAL_MS, () -> {
-            pool.setTestsConnections(handshake.isEnabled());
+            pool.setTestsConnections(handshake.isRequired());
             pool.replenish();
         });
     }

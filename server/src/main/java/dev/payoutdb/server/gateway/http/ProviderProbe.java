@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway.http;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_OK;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_THROTTLED;
 
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
@@ -55,6 +56,15 @@ final class ProviderProbe {
         requested = true;
     }
 
+    /** Makes the provider unusable until a probe passes. It runs on the I/O thread. */
+    void reportFailure(String reason) {
+        if (failure.isEmpty()) {
+            LOG.warn("The provider is unavailable, so this gateway does not pull: {}", reason);
+            failure = reason;
+            intervalMs = MIN_REQUESTED_INTERVAL_MS;
+        }
+    }
+
     private void sendProbeIfDue() {
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProbeAtNanos);
         boolean isDue = elapsedMs >= (requested && failure.isEmpty() ? MIN_REQUESTED_INTERVAL_MS : intervalMs);
@@ -76,14 +86,29 @@ final class ProviderProbe {
     private Future<String> findFailure(Reply limitsReply) {
         int status = limitsReply.status();
         boolean lacksEndpoint =
-                status >= 400 && status < 500 && status != 401 && status != 403 && status != STATUS_THROTTLED;
+                (status >= 400 && status < 500 && status != 401 && status != 403 && status != STATUS_THROTTLED)
+                        || (status == STATUS_OK && !isEmptyOrJsonObject(limitsReply));
         if (!lacksEndpoint) {
             return Future.succeededFuture(describeFailure(LIMITS_PATH, limitsReply));
         }
         // The endpoint is optional, but a wrong URL gives the same reply. So a required one must have answered too.
         return failure.isEmpty()
                 ? Future.succeededFuture("")
-                : sendProbe(LOG_PATH).map(reply -> describeFailure(LOG_PATH, reply));
+                : sendProbe(LOG_PATH).map(ProviderProbe::describeLogFailure);
+    }
+
+    /** A web application may answer every GET with its own page. */
+    private static boolean isEmptyOrJsonObject(Reply reply) {
+        String text = reply.body().toString().strip();
+        return text.isEmpty() || text.startsWith("{");
+    }
+
+    private static String describeLogFailure(Reply reply) {
+        return reply.status() == STATUS_OK
+                        && reply.body().length() > 0
+                        && !(ProviderJson.decodeReceipts(reply.body().getBytes(), "data") instanceof ReadResult.Page)
+                ? "GET %s got no page of the receipt log. Check provider.url.".formatted(LOG_PATH)
+                : describeFailure(LOG_PATH, reply);
     }
 
     private static String describeFailure(String path, Reply reply) {

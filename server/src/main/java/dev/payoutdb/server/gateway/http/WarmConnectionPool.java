@@ -131,6 +131,13 @@ final class WarmConnectionPool {
         Future<Void> _ = connection.shutdown(0, TimeUnit.MILLISECONDS);
     }
 
+    /** A NAT or a firewall that has forgotten one idle connection has usually forgotten all. */
+    void discardIdleConnections() {
+        for (IdleConnection idle = idleConnections.poll(); idle != null; idle = idleConnections.poll()) {
+            discard(idle.connection());
+        }
+    }
+
     /** Closes stale connections, and opens others until there are enough spare ones. After a failure it opens one at a time. */
     void replenish() {
         for (IdleConnection idle : List.copyOf(idleConnections)) {
