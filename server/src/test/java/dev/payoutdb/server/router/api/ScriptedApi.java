@@ -38,6 +38,7 @@ final class ScriptedApi implements AutoCloseable, Network {
 
     private final Vertx vertx = Vertx.vertx();
     private final Context context = vertx.getOrCreateContext();
+    final ManualTimeoutLoop loop = new ManualTimeoutLoop(vertx, context);
     private final HttpClient client = HttpClient.newHttpClient();
     private final String token;
     private final int port;
@@ -52,8 +53,7 @@ final class ScriptedApi implements AutoCloseable, Network {
                 new ProcessSpec("node-1", ProcessKind.NODE, "east", 1, ""));
         Topology topology = new Topology("test", List.of("group", "group"), processes, false, Map.of());
         MeterRegistry metrics = new SimpleMeterRegistry();
-        Environment environment = new Environment(
-                "router", new ManualTimeoutLoop(vertx, context), this, new Random(1), () -> topology, metrics);
+        Environment environment = new Environment("router", loop, this, new Random(1), () -> topology, metrics);
         Router router = new Router(environment);
         ApiServer server = new ApiServer(vertx, new ApiConfig("127.0.0.1", 0, null, file), metrics);
         port = Future.<Integer>future(listening -> context.runOnContext(_ -> {
