@@ -7,8 +7,8 @@
 **Cause.** Writes and verification used the open descriptor, which outlives the file's name. Only the directory's lock files were watched.
 
 **Fix.** Each fsync of a journal, at a witness or a node, checks that the path still leads to the open file, so nothing is acknowledged into a deleted one. All open segments are checked twice a second.
-The process stops, and its next start finds the loss and repairs it from its peers.
+The process stops, and its next start finds the loss and repairs it from its peers. A coordinator's verification likewise saw only the files that still existed, and now reports a deleted open transaction log.
 
 **Cost.** One `stat` for each fsync, and two a second for each segment.
 
-**Test.** `FileDiskTest.failsOnceAnOpenFileIsDeletedOrReplaced`.
+**Test.** `FileDiskTest.failsOnceAnOpenFileIsDeletedOrReplaced` and `EnsembleFilesTest.reportsADeletedTransactionLog`.

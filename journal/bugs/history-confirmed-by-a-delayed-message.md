@@ -7,7 +7,7 @@
 **Cause.** Any last message of two witnesses confirmed a node's history. One witness had the other cluster's disk. The second had had it earlier, and the network replayed a packet from that time.
 The trace shows the node confirmed for 5 ms, in which a read arrived. An empty node decided by the same count whose history it may copy.
 
-**Fix.** Only replies to the node's own queries of the last second count, each once, and an older reply does not replace a newer one.
+**Fix.** Only replies to the node's own queries within the failure timeout count, each once, and an older reply does not replace a newer one.
 
 **Cost.** None. A node without a primary queries its witnesses every 50 ms anyway.
 

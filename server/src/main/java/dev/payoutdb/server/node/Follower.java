@@ -48,6 +48,8 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         this.snapshotLoader = snapshotLoader;
         scope.onClose(snapshotLoader::cancel);
         scope.onClose(context.stateMachine()::endRepair);
+        context.stateMachine().setFollowing(true);
+        scope.onClose(() -> context.stateMachine().setFollowing(false));
     }
 
     void start() {

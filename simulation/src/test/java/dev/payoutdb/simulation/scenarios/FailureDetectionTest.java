@@ -30,6 +30,19 @@ class FailureDetectionTest extends Scenario {
     }
 
     @SeededTest
+    void failsOverThroughAWitnessThatIsSlowButWithinTheTimeout(long seed) {
+        // A commit then takes 1.3 s, and the send deadline must cover that of a batch.
+        start(seed, new ClusterConfig().set(Setting.FAILURE_TIMEOUT_MS, 5_000).set(Setting.SEND_DEADLINE_MS, 5_000));
+        network.slowPackets(packet -> packet.involves(getWitness(Site.CENTRAL).getName()), 600, 0);
+        String key = writePayout();
+
+        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::cutPower));
+
+        awaitReceipts(List.of(writePayout()));
+        readPayout(key);
+    }
+
+    @SeededTest
     void waitsOneTimeoutAfterEachOfTwoSilentDeaths(long seed) {
         start(seed);
 

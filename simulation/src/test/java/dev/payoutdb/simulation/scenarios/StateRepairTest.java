@@ -65,6 +65,23 @@ class StateRepairTest extends Scenario {
     }
 
     @SeededTest
+    void repairsWithoutExitingWhenAFollowerAppliesARecordToADamagedRow(long seed) {
+        start(seed, createEagerTrimming().set(Setting.STATE_GENERATION_BYTES, 1));
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        cluster.runFor(3_000);
+        restart(eastReplica);
+        cluster.runFor(1_000);
+        damagePayoutRow(eastReplica, key);
+
+        setBankConnected(true);
+
+        runUntil("the replica is repaired", () -> !eastReplica.getStore().hasDamage());
+        assertThat(countPath("fault.damaged-row-read")).isZero();
+    }
+
+    @SeededTest
     void keepsTheJournalOfANodeWhoseStateIsLost(long seed) {
         start(seed, createEagerTrimming());
         writePayouts(3);

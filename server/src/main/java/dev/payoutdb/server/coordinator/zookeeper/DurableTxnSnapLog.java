@@ -3,10 +3,15 @@ package dev.payoutdb.server.coordinator.zookeeper;
 import dev.payoutdb.storage.disk.Directories;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper's storage, with the fsyncs that it omits. It syncs only the snapshots that a leader sends, so a power loss
@@ -14,11 +19,16 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * directory, so a power loss can remove a new transaction log whose transactions it has acknowledged.
  */
 final class DurableTxnSnapLog extends FileTxnSnapLog {
-    /** Whether the next append creates a transaction log. */
-    private volatile boolean needsLogFile = true;
+    /** The transaction log that takes appends, or null if the next append creates one. */
+    private volatile @Nullable Path openLogFile;
 
     DurableTxnSnapLog(File logDirectory, File snapshotDirectory) throws IOException {
         super(logDirectory, snapshotDirectory);
+    }
+
+    /** Returns the open transaction log if it was deleted. Its fsyncs then reach no file that a restart would find. */
+    Optional<Path> findDeletedLog() {
+        return Optional.ofNullable(openLogFile).filter(Files::notExists);
     }
 
     @Override
@@ -32,8 +42,10 @@ final class DurableTxnSnapLog extends FileTxnSnapLog {
     @Override
     public boolean append(Request request) throws IOException {
         boolean appended = super.append(request);
-        if (appended && needsLogFile) {
-            needsLogFile = false;
+        if (appended && openLogFile == null) {
+            openLogFile = getDataLogDir()
+                    .toPath()
+                    .resolve(Util.makeLogName(request.getHdr().getZxid()));
             Directories.syncDirectory(getDataLogDir().toPath());
         }
         return appended;
@@ -42,12 +54,12 @@ final class DurableTxnSnapLog extends FileTxnSnapLog {
     @Override
     public void rollLog() throws IOException {
         super.rollLog();
-        needsLogFile = true;
+        openLogFile = null;
     }
 
     @Override
     public boolean truncateLog(long zxid) {
-        needsLogFile = true;
+        openLogFile = null;
         return super.truncateLog(zxid);
     }
 }

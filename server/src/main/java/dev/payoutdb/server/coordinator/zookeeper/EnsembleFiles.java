@@ -104,7 +104,9 @@ public final class EnsembleFiles {
                 file = log;
                 onVerified.accept(verifyLog(log));
             }
-            return Optional.empty();
+            return ((DurableTxnSnapLog) store.getPeer().getTxnFactory())
+                    .findDeletedLog()
+                    .map("file=%s was deleted"::formatted);
         } catch (IOException | RuntimeException e) {
             return Optional.of("file=%s: %s".formatted(file, e));
         }

@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.node.shard.ChunkFetcher;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
@@ -22,8 +23,6 @@ import java.util.function.Supplier;
  * witness may not skip it, and gets it from another witness. See journal/witnesses.md.
  */
 final class WitnessRefill {
-    private static final long QUERY_TIMEOUT_MS = 500;
-
     private final ShardContext context;
     private final Scope scope;
     private final ShardRecord shardRecord;
@@ -85,7 +84,7 @@ final class WitnessRefill {
                     scope.request(
                             witness,
                             context.createMessage().setWitnessQuery(WitnessQuery.getDefaultInstance()),
-                            QUERY_TIMEOUT_MS,
+                            FailureTimeouts.getQueryTimeoutMs(context.getTopology()),
                             reply -> receiveStatus(witness, reply.getWitnessStatus()),
                             () -> {
                                 allAnswered = false;

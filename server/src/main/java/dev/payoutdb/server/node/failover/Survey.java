@@ -11,6 +11,7 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ final class Survey {
     /** How long silent witness groups delay a candidacy if the coordinators' record is not known to be stale. */
     private static final long OTHER_GROUP_TIMEOUT_MS = 10_000;
 
-    private record Observation(WitnessStatus status, long askedAtMs) {}
+    private record Observation(WitnessStatus status, long askedAtMs, long receivedAtMs) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -109,7 +110,7 @@ final class Survey {
                 context.createMessage()
                         .setWitnessQuery(
                                 WitnessQuery.newBuilder().setWitnessGroup(group).setDeposedEpoch(deposedEpoch)),
-                MAX_AGE_MS,
+                FailureTimeouts.getQueryTimeoutMs(context.getTopology()),
                 reply -> {
                     observeStatus(witness, reply.getWitnessStatus(), nowMs);
                     onAnswer.run();
@@ -121,7 +122,7 @@ final class Survey {
         if (context.getWitnesses(shardRecord.getWitnessGroup()).contains(witness)) {
             observations.merge(
                     witness,
-                    new Observation(status, askedAtMs),
+                    new Observation(status, askedAtMs, context.getMonotonicMs()),
                     (old, latest) -> old.askedAtMs() > latest.askedAtMs() ? old : latest);
         }
     }
@@ -263,7 +264,7 @@ final class Survey {
     private Stream<Map.Entry<String, Observation>> getRecentObservations() {
         long nowMs = context.getMonotonicMs();
         return observations.entrySet().stream()
-                .filter(entry -> nowMs - entry.getValue().askedAtMs() <= MAX_AGE_MS);
+                .filter(entry -> nowMs - entry.getValue().receivedAtMs() <= MAX_AGE_MS);
     }
 
     EpochGrant getHighestPromise() {

@@ -15,6 +15,7 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.DamageConditions;
+import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,9 +35,6 @@ public final class HistoryGuard implements Network, StateListener {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
     private static final int WITNESS_QUORUM = 2;
     private static final long OBSERVATION_LIFETIME_MS = 5_000;
-
-    /** Two witnesses confirm a history only together, and not one after the other has got another disk. */
-    private static final long REPLY_LIFETIME_MS = 1_000;
 
     private static final class Peer {
         final boolean isWitness;
@@ -175,10 +173,15 @@ public final class HistoryGuard implements Network, StateListener {
                 .send(peer, envelope.toBuilder().setHistory(history).build());
     }
 
+    /** Two witnesses confirm a history only together, and not one after the other has got another disk. */
+    private long getReplyLifetimeMs() {
+        return FailureTimeouts.getQueryTimeoutMs(environment.getTopology());
+    }
+
     private void recordQuery(String witness, long requestId) {
         long nowMs = environment.loop().monotonicMillis();
         Map<Long, Long> timesMs = peers.computeIfAbsent(witness, _ -> new Peer(true)).queryTimesMs;
-        timesMs.values().removeIf(sentAtMs -> nowMs - sentAtMs > REPLY_LIFETIME_MS);
+        timesMs.values().removeIf(sentAtMs -> nowMs - sentAtMs > getReplyLifetimeMs());
         timesMs.put(requestId, nowMs);
     }
 
@@ -233,7 +236,7 @@ public final class HistoryGuard implements Network, StateListener {
     private boolean isConfirmedByWitnesses(History history) {
         long nowMs = environment.loop().monotonicMillis();
         return peers.values().stream()
-                        .filter(peer -> nowMs - peer.queriedAtMs <= REPLY_LIFETIME_MS
+                        .filter(peer -> nowMs - peer.queriedAtMs <= getReplyLifetimeMs()
                                 && !Histories.isEmpty(peer.repliedHistory)
                                 && Histories.areCompatible(history, peer.repliedHistory)
                                 && Histories.areCompatible(history, peer.history))

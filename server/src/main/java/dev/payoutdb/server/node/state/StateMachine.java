@@ -51,6 +51,7 @@ public final class StateMachine {
     private long lastWriteAtMs;
     private long promotionExpectedUntilMs = Long.MIN_VALUE;
     private boolean applyScheduled;
+    private boolean following;
     private boolean writing;
     private boolean stopped;
 
@@ -114,6 +115,11 @@ public final class StateMachine {
             state.repairing = true;
             applyLimit = log.getCommittedPosition();
         }
+    }
+
+    /** A follower begins a repair when an applied record meets damage. Any other role stops the process. */
+    public void setFollowing(boolean following) {
+        this.following = following;
     }
 
     public void endRepair() {
@@ -260,11 +266,12 @@ public final class StateMachine {
         return Math.min(log.getCommittedPosition(), applyLimit);
     }
 
-    /** Abandons the rows in memory, which {@code error} has left incomplete. Outside a repair, requests may depend on them. */
+    /** Abandons the rows in memory, which {@code error} has left incomplete. A primary's requests may depend on them. */
     private void suspendAfterDamage(DamagedStoreException error) {
-        if (!state.repairing) {
+        if (!state.repairing && !following) {
             throw error;
         }
+        beginRepair();
         beginReload(() -> {});
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.core.proto.EnsembleIdentity;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +27,26 @@ class EnsembleFilesTest {
             assertThat(files.readIdentity()).isEqualTo(EnsembleIdentity.getDefaultInstance());
             ensemble.startMembers(TestEnsemble.EAST);
             assertThat(files.readIdentity()).isEqualTo(EnsembleIdentity.getDefaultInstance());
+        }
+    }
+
+    @Test
+    void reportsADeletedTransactionLog() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory)) {
+            ensemble.startMembers(TestEnsemble.EAST, TestEnsemble.CENTRAL);
+            ensemble.waitUntilConnected(TestEnsemble.EAST, TestEnsemble.CENTRAL);
+            ZooKeeperStore store = ensemble.getStore(TestEnsemble.EAST);
+            Path dataDirectory = ensemble.getConfig(TestEnsemble.EAST).dataDirectory();
+            EnsembleFiles files = new EnsembleFiles(dataDirectory);
+            assertThat(files.findDamage(store, _ -> {})).isEmpty();
+
+            try (DirectoryStream<Path> logs = Files.newDirectoryStream(dataDirectory.resolve("version-2"), "log.*")) {
+                for (Path log : logs) {
+                    Files.delete(log);
+                }
+            }
+
+            assertThat(files.findDamage(store, _ -> {})).get().asString().contains("was deleted");
         }
     }
 
