@@ -1,5 +1,9 @@
 package dev.payoutdb.cli;
 
+import dev.payoutdb.testbed.cluster.ClusterProcess;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static com.google.common.base.Preconditions.checkState;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -24,9 +28,11 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     void reportsEveryRowThatIsNotPaid() throws Exception {
         startCluster(createOptions().setShardCount(2), "east", "west");
         countRowsOfSeveralFiles();
+        refuseRowsThatWouldHideAnInterruptedFile();
         countReplacementRowsOfAFile();
         followReplacementsOfARepeatedFile();
         reportUndecidedRowsOfACancelledRun();
+        reportAnUnavailableShard();
     }
 
     private void countRowsOfSeveralFiles() {
@@ -39,6 +45,39 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         assertMissingCount(run, 1);
         submitPayout("files", "files-3", null);
         assertMissingCount(run, 0);
+    }
+
+    private void refuseRowsThatWouldHideAnInterruptedFile() {
+        PayRunClient run = client.openSession().openPayRun("killed");
+        AtomicInteger passCount = new AtomicInteger();
+        // The third pass over the keys is their upload.
+        Iterable<String> failingKeys = () -> {
+            checkState(passCount.incrementAndGet() < 3, "Simulated crash");
+            return List.of("killed-1").iterator();
+        };
+        assertThatThrownBy(() -> run.registerKeys(failingKeys, false)).hasMessage("Simulated crash");
+        assertThatThrownBy(() -> run.registerKeys(List.of("killed-2"), true)).hasMessageContaining("was interrupted");
+
+        run.registerKeys(List.of("killed-1"), false);
+        run.registerKeys(List.of("killed-2"), true);
+        submitPayout("killed", "killed-2", null);
+        assertMissingCount(run, 1);
+    }
+
+    private void reportAnUnavailableShard() {
+        int shard = client.openSession().lookUpPayouts(List.of("files-1")).getFirst().getOrThrow().commit().shard();
+        killNodes(1 - shard);
+        assertThat(runCommand(6, "pay-run", "list", "files", "--retry-timeout=2").output()).contains("files-4");
+        killNodes(shard);
+        runCommand(6, "reissue", "files-1", "--yes", "--retry-timeout=2");
+        runCommand(6, "write-off", "files-1", "--reason=test", "--yes", "--retry-timeout=2");
+    }
+
+    private void killNodes(int shard) {
+        cluster.kill(cluster.getClusterFile().processes().stream()
+                .map(ClusterProcess::name)
+                .filter(name -> name.startsWith("node-" + shard + "-"))
+                .toArray(String[]::new));
     }
 
     private void countReplacementRowsOfAFile() {

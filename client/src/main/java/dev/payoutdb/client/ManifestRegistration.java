@@ -1,5 +1,7 @@
 package dev.payoutdb.client;
 
+import dev.payoutdb.client.model.Problem;
+import org.jspecify.annotations.Nullable;
 import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.PayRun;
 import java.math.BigInteger;
@@ -19,7 +21,9 @@ import java.util.stream.StreamSupport;
 final class ManifestRegistration {
     private static final int DIGEST_BITS = 256;
 
-    record KeySet(String digest) {}
+    record KeySet(String digest, long keyCount) {}
+
+    record RunSize(long payoutCount, long replacementCount, @Nullable Long manifestKeyCount) {}
 
     record Manifest(long version, boolean mayBeLost, List<KeySet> keySets) {}
 
@@ -66,7 +70,7 @@ final class ManifestRegistration {
         ManifestKeySender lookup = sendKeys(ApiRequest.Kind.READ, "/manifest/key-lookups", index -> true);
         BitSet newIndexes = lookup.newIndexes;
         boolean areAllKeysKnown = newIndexes.isEmpty() && lookup.unavailableIndexes.isEmpty();
-        if (!areAllKeysKnown && !manifest.keySets().contains(new KeySet(digest))) {
+        if (!areAllKeysKnown && !manifest.keySets().contains(new KeySet(digest, keyCount))) {
             if (addKeys && manifest.version() > 0) {
                 return extendManifest(manifest, lookup);
             }
@@ -79,7 +83,7 @@ final class ManifestRegistration {
             }
         }
         // The digest also covers a key whose shard is unavailable now.
-        sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", newIndexes::get);
+        sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", index -> newIndexes.get(index) || (!areAllKeysKnown && !lookup.unavailableIndexes.get(index)));
         return Optional.of(new ManifestResult(true, newIndexes));
     }
 
@@ -89,12 +93,39 @@ final class ManifestRegistration {
      */
     private Optional<ManifestResult> extendManifest(Manifest manifest, ManifestKeySender lookup) {
         return lookup.unavailableIndexes.isEmpty()
+                        && checkEarlierFiles(manifest, keyCount - lookup.newIndexes.cardinality())
                         && sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", index -> true)
                                 .unavailableIndexes
                                 .isEmpty()
                         && addKeySet(manifest.version())
                 ? Optional.of(new ManifestResult(true, lookup.newIndexes))
                 : Optional.empty();
+    }
+
+    /**
+     * Refuses a further file while only its size shows that an earlier one has unpaid rows, because the new rows would hide them.
+     * Returns false if a shard is unavailable.
+     */
+    private boolean checkEarlierFiles(Manifest manifest, long knownCount) {
+        RunSize run = readResource("?allow_partial=true", RunSize.class);
+        Long recordedCount = run.manifestKeyCount();
+        if (recordedCount == null) {
+            return false;
+        }
+        long largestCount = manifest.keySets().stream().mapToLong(KeySet::keyCount).max().orElse(0);
+        long presentCount = Math.max(recordedCount, run.payoutCount() - run.replacementCount());
+        boolean supersedesEarlierFile = presentCount > 0 && knownCount >= presentCount && keyCount >= largestCount;
+        if (presentCount < largestCount && !supersedesEarlierFile) {
+            throw PayoutdbException.create(new Problem(
+                    409,
+                    "precondition_failed",
+                    "An earlier file of this pay run has %d rows, and was interrupted after %d were recorded. Pay that file again first. No payout was submitted."
+                            .formatted(largestCount, presentCount),
+                    null,
+                    null,
+                    null));
+        }
+        return true;
     }
 
     /**

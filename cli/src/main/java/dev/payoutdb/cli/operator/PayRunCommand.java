@@ -229,8 +229,7 @@ public final class PayRunCommand {
             }
             if (run.mayOmitPayouts()) {
                 terminal.printLine(
-                        "These counts omit %s rows of the run's file, which the bank may have paid before a restore, a forced failover or an upgrade. Pay the same file again under this ID, which sends nothing, and repeat this command."
-                                .formatted(Text.formatCount(run.missingCount())));
+                        "These counts may omit rows that the bank paid before a restore, a forced failover or an upgrade. Before you pay a corrected file, pay the same file again under this ID, which sends nothing, and repeat this command.");
             }
             if (run.undecidedCount() > 0) {
                 terminal.printLine(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cancelled whether every shard has the {@code cancellation}
  * @param stoppedCount the rows that a cancellation has stopped, which are unpaid for good and not owed
  * @param undecidedCount the rows that are pending, uncertain, or cancelled and still owed
- * @param mayOmitPayouts whether the missing keys may have payouts outside the run, after a restore, a forced failover or an
+ * @param mayOmitPayouts whether keys of its files may have payouts outside the run, after a restore, a forced failover or an
  *     upgrade. Submitting them again adds those to the run.
  */
 public record PayRun(

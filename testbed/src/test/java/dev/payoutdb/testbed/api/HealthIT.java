@@ -185,7 +185,7 @@ class HealthIT {
     void namesTheBankAndWhatIsOwedWhileItIsDownOrThrottles() {
         api.cluster.kill(ClusterProcess.PROVIDER);
         api.submit(List.of(createPayout("bank-down", "worker", 123_456)));
-        awaitBankProblem("pending");
+        awaitBankProblem("bank-down", "pending");
         api.cluster.start(ClusterProcess.PROVIDER);
         awaitHealthyCluster();
 
@@ -194,21 +194,20 @@ class HealthIT {
         api.submit(throttled);
         // It stays pending if the bank refuses before the body is written. Otherwise it awaits a lookup, which is
         // throttled too.
-        awaitBankProblem("pending", "uncertain");
+        awaitBankProblem("bank-throttles", "pending", "uncertain");
         api.configureProvider("throttle_probability", 0);
         api.awaitState(throttled, "paid");
     }
 
-    private static void awaitBankProblem(String... expectedStates) {
+    private static void awaitBankProblem(String key, String... expectedStates) {
         awaitCluster().untilAsserted(() -> {
             JsonNode health = api.auditor.getJson("/v1/health");
             assertThat(health.get("conditions"))
                     .anyMatch(condition -> condition.get("title").asText().startsWith("bank"));
             assertThat(health.get("status").asText()).isEqualTo("critical");
-            assertThat(health.at("/owed/summary").asText())
-                    .isIn(Stream.of(expectedStates)
-                            .map("1 payout (1,234.56 USD): 1 %s."::formatted)
-                            .toList());
+            String state = api.auditor.getJson("/v1/payouts/" + key).get("state").asText();
+            assertThat(expectedStates).contains(state);
+            assertThat(health.at("/owed/summary").asText()).isEqualTo("1 payout (1,234.56 USD): 1 " + state + ".");
         });
     }
 

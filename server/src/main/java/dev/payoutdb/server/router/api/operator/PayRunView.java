@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router.api.operator;
 
+import java.util.Collection;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.PayRunReply;
@@ -38,6 +39,15 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
 
     boolean mayLackPayRuns() {
         return shards.replies().values().stream().anyMatch(PayRunReply::getMayLackManifest);
+    }
+
+    /** Without a manifest nothing lists the run's keys, so it is unknown whether they were all submitted again after a loss. */
+    private boolean mayOmitPayouts() {
+        Collection<PayRunReply> replies = shards.replies().values();
+        boolean mayBeLost = replies.stream().allMatch(reply -> reply.getManifest().getVersion() == 0)
+                && (sumCounts(StoredPayRun::getPayoutCount) == 0
+                        || replies.stream().anyMatch(PayRunReply::getAwaitsLostOrders));
+        return mayLackPayRuns() && (coverage.missingCount() > 0 || mayBeLost);
     }
 
     boolean isSettled() {
@@ -81,7 +91,8 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
-        json.writeBooleanField("may_omit_payouts", missingCount > 0 && mayLackPayRuns());
+        json.writeBooleanField("may_omit_payouts", mayOmitPayouts());
+        JsonValues.writeOptionalNumber(json, "manifest_key_count", isComplete, shards.replies().values().stream().mapToLong(reply -> reply.getManifest().getKeyCount()).sum());
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
         JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
         JsonValues.writeAttribution(
