@@ -1444,7 +1444,7 @@ components:
       type: object
       required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
                  withdrawn_count, stopped_count, undecided_count, conflict_count, missing_count, totals, owed,
-                 may_omit_payouts, cancellation, cancelled, unavailable_shards]
+                 may_omit_payouts, manifest_key_count, cancellation, cancelled, unavailable_shards]
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         settled: {type: boolean, description: No payout is pending or uncertain.}
@@ -1465,9 +1465,10 @@ components:
         missing_count:
           $ref: '#/components/schemas/OptionalCount'
           description: At least this many keys of the manifest have no payout in this run.
+        manifest_key_count: {$ref: '#/components/schemas/OptionalCount', description: The distinct keys that the manifest has.}
         may_omit_payouts:
           description: >-
-            Those keys may have payouts outside the run, after a restore, a forced failover or an upgrade. Submitting them
+            Keys of the run's files may have payouts outside it, after a restore, a forced failover or an upgrade. Submitting them
             again adds those to the run.
           type: boolean
         totals: {type: array, items: {$ref: '#/components/schemas/Total'}}

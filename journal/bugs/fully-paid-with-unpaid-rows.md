@@ -22,6 +22,7 @@ A manifest key is on its claim shard and its payout on its account's, so no shar
 
 **Cost.** One hash for each payout of a run, and one lookup for each manifest key. A payout whose duplicate receipt did pay the worker now needs a write-off.
 
-**Remains.** If a run's first file was interrupted before all its keys were recorded and is never run again, only its size is known. Rows that are added later can hide the missing ones.
+A first version of the fix left a gap. If a run's first file is interrupted before its keys are recorded, only its size is known, and added rows hid the missing ones. Adding the
+sizes would be wrong for files that overlap. So `--add-rows` is refused until that file is paid again, or replaced by one that is as large and has every recorded key.
 
 **Tests.** `PayRunOutcomeIT`, `WagePropertyTest`, `ReplacementRulesTest`.

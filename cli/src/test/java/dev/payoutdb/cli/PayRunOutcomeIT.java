@@ -1,10 +1,8 @@
 package dev.payoutdb.cli;
 
-import dev.payoutdb.testbed.cluster.ClusterProcess;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.google.common.base.Preconditions.checkState;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.client.PayRunClient;
@@ -12,6 +10,7 @@ import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.testbed.cluster.ClusterFile;
+import dev.payoutdb.testbed.cluster.ClusterProcess;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -65,9 +65,16 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     }
 
     private void reportAnUnavailableShard() {
-        int shard = client.openSession().lookUpPayouts(List.of("files-1")).getFirst().getOrThrow().commit().shard();
+        int shard = client.openSession()
+                .lookUpPayouts(List.of("files-1"))
+                .getFirst()
+                .getOrThrow()
+                .commit()
+                .shard();
         killNodes(1 - shard);
-        assertThat(runCommand(6, "pay-run", "list", "files", "--retry-timeout=2").output()).contains("files-4");
+        assertThat(runCommand(6, "pay-run", "list", "files", "--retry-timeout=2")
+                        .output())
+                .contains("files-4");
         killNodes(shard);
         runCommand(6, "reissue", "files-1", "--yes", "--retry-timeout=2");
         runCommand(6, "write-off", "files-1", "--reason=test", "--yes", "--retry-timeout=2");

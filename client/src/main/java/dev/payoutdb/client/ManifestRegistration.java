@@ -1,9 +1,8 @@
 package dev.payoutdb.client;
 
-import dev.payoutdb.client.model.Problem;
-import org.jspecify.annotations.Nullable;
 import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.PayRun;
+import dev.payoutdb.client.model.Problem;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a file belongs to a pay run, and commits its keys. The digest of the keys is committed first, by a
@@ -23,7 +23,10 @@ final class ManifestRegistration {
 
     record KeySet(String digest, long keyCount) {}
 
-    record RunSize(long payoutCount, long replacementCount, @Nullable Long manifestKeyCount) {}
+    record RunSize(
+            long payoutCount,
+            long replacementCount,
+            @Nullable Long manifestKeyCount) {}
 
     record Manifest(long version, boolean mayBeLost, List<KeySet> keySets) {}
 
@@ -83,7 +86,10 @@ final class ManifestRegistration {
             }
         }
         // The digest also covers a key whose shard is unavailable now.
-        sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", index -> newIndexes.get(index) || (!areAllKeysKnown && !lookup.unavailableIndexes.get(index)));
+        sendKeys(
+                ApiRequest.Kind.IDEMPOTENT_WRITE,
+                "/manifest/keys",
+                index -> newIndexes.get(index) || (!areAllKeysKnown && !lookup.unavailableIndexes.get(index)));
         return Optional.of(new ManifestResult(true, newIndexes));
     }
 
@@ -112,7 +118,8 @@ final class ManifestRegistration {
         if (recordedCount == null) {
             return false;
         }
-        long largestCount = manifest.keySets().stream().mapToLong(KeySet::keyCount).max().orElse(0);
+        long largestCount =
+                manifest.keySets().stream().mapToLong(KeySet::keyCount).max().orElse(0);
         long presentCount = Math.max(recordedCount, run.payoutCount() - run.replacementCount());
         boolean supersedesEarlierFile = presentCount > 0 && knownCount >= presentCount && keyCount >= largestCount;
         if (presentCount < largestCount && !supersedesEarlierFile) {

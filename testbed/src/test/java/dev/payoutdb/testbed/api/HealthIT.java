@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -205,7 +204,8 @@ class HealthIT {
             assertThat(health.get("conditions"))
                     .anyMatch(condition -> condition.get("title").asText().startsWith("bank"));
             assertThat(health.get("status").asText()).isEqualTo("critical");
-            String state = api.auditor.getJson("/v1/payouts/" + key).get("state").asText();
+            String state =
+                    api.auditor.getJson("/v1/payouts/" + key).get("state").asText();
             assertThat(expectedStates).contains(state);
             assertThat(health.at("/owed/summary").asText()).isEqualTo("1 payout (1,234.56 USD): 1 " + state + ".");
         });

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router.api.operator;
 
-import java.util.Collection;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.PayRunReply;
@@ -11,6 +10,7 @@ import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -44,9 +44,10 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
     /** Without a manifest nothing lists the run's keys, so it is unknown whether they were all submitted again after a loss. */
     private boolean mayOmitPayouts() {
         Collection<PayRunReply> replies = shards.replies().values();
-        boolean mayBeLost = replies.stream().allMatch(reply -> reply.getManifest().getVersion() == 0)
-                && (sumCounts(StoredPayRun::getPayoutCount) == 0
-                        || replies.stream().anyMatch(PayRunReply::getAwaitsLostOrders));
+        boolean mayBeLost =
+                replies.stream().allMatch(reply -> reply.getManifest().getVersion() == 0)
+                        && (sumCounts(StoredPayRun::getPayoutCount) == 0
+                                || replies.stream().anyMatch(PayRunReply::getAwaitsLostOrders));
         return mayLackPayRuns() && (coverage.missingCount() > 0 || mayBeLost);
     }
 
@@ -92,7 +93,13 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
         json.writeBooleanField("may_omit_payouts", mayOmitPayouts());
-        JsonValues.writeOptionalNumber(json, "manifest_key_count", isComplete, shards.replies().values().stream().mapToLong(reply -> reply.getManifest().getKeyCount()).sum());
+        JsonValues.writeOptionalNumber(
+                json,
+                "manifest_key_count",
+                isComplete,
+                shards.replies().values().stream()
+                        .mapToLong(reply -> reply.getManifest().getKeyCount())
+                        .sum());
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
         JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
         JsonValues.writeAttribution(
