@@ -144,8 +144,13 @@ public final class PayCommand extends ClientCommand {
         if (!payroll.getIgnoredColumns().isEmpty()) {
             terminal.printNote("warning: These columns are ignored: " + String.join(", ", payroll.getIgnoredColumns()));
         }
+        ReceiptLogWait receiptLogWait =
+                new ReceiptLogWait(terminal, hasRetryTimeoutOption() ? Duration.ZERO : ReceiptLogWait.DEFAULT_TIMEOUT);
         try (PayoutdbClient client =
                 clientOptions == null ? null : new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO))) {
+            if (client != null && options.payRun != null && problems.getCount() == 0) {
+                receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::countKeySets);
+            }
             payroll.getEarlierPayments().checkFile(client, payroll, problems);
         }
         if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
@@ -166,10 +171,15 @@ public final class PayCommand extends ClientCommand {
             terminal.printNote("Dry run: nothing was sent.");
             return ExitCodes.OK;
         }
-        return sendPayroll(payroll, problems, clientOptions, terminal);
+        return sendPayroll(payroll, problems, clientOptions, receiptLogWait, terminal);
     }
 
-    private int sendPayroll(Payroll payroll, RowProblems problems, ClientOptions clientOptions, Terminal terminal)
+    private int sendPayroll(
+            Payroll payroll,
+            RowProblems problems,
+            ClientOptions clientOptions,
+            ReceiptLogWait receiptLogWait,
+            Terminal terminal)
             throws IOException, InterruptedException {
         payroll.rewindRows();
         RowResults results = new RowResults(problems);
@@ -180,6 +190,7 @@ public final class PayCommand extends ClientCommand {
                             rows -> submitRows(client, payroll.getEarlierPayments(), rows),
                             results,
                             getRetryTimeout(),
+                            receiptLogWait,
                             progress)
                     .sendPayroll(payroll, batchSize, concurrency);
             results.followReplacements(client.openSession().withMaxStaleness(Duration.ZERO)::lookUpPayouts);

@@ -31,6 +31,7 @@ final class PayrollSender {
     private final Tasks.Task<List<PayrollRow>, List<Result>> attempt;
     private final RowResults results;
     private final Duration retryTimeout;
+    private final ReceiptLogWait receiptLogWait;
     private final Progress progress;
 
     private long lastProgressAtNanos = System.nanoTime();
@@ -46,10 +47,12 @@ final class PayrollSender {
             Tasks.Task<List<PayrollRow>, List<Result>> attempt,
             RowResults results,
             Duration retryTimeout,
+            ReceiptLogWait receiptLogWait,
             Progress progress) {
         this.attempt = attempt;
         this.results = results;
         this.retryTimeout = retryTimeout;
+        this.receiptLogWait = receiptLogWait;
         this.progress = progress;
     }
 
@@ -105,6 +108,9 @@ final class PayrollSender {
             Problem error = result.error();
             if (error != null && open.mayBeCommitted()) {
                 error = error.withEarlierUnknownAttempt();
+            }
+            if (error != null && receiptLogWait.extendsTimeout(error)) {
+                lastProgressAtNanos = System.nanoTime();
             }
             if (error != null && stopCause == null && endsJob(error)) {
                 stopCause = error;

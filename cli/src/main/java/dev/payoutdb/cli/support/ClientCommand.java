@@ -85,6 +85,10 @@ public abstract class ClientCommand implements Callable<Integer> {
         return false;
     }
 
+    protected final boolean hasRetryTimeoutOption() {
+        return retryTimeoutSeconds != null;
+    }
+
     protected final Duration getRetryTimeout() {
         return Duration.ofSeconds(retryTimeoutSeconds != null ? retryTimeoutSeconds : isLongRunning() ? 120 : 10);
     }

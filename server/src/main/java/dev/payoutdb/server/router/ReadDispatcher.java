@@ -10,6 +10,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Counter;
@@ -254,6 +255,7 @@ final class ReadDispatcher {
             case TOKEN_LOST -> failRead(read, RouterError.createTokenLost(read.shard, result.getLedgerEpoch()));
             case TOKEN_INVALID -> failRead(read, RouterError.createInvalidToken(read.shard));
             case TOKEN_NOT_REACHED, TOO_STALE, OVERLOADED, UNAVAILABLE, UNRECOGNIZED -> {
+                read.restorePossible |= result.getRestorePossible();
                 read.recordRefusal(result.getStatus(), nowMs - batch.sentAtMs);
                 routeRead(read, nowMs);
             }
@@ -318,7 +320,14 @@ final class ReadDispatcher {
     }
 
     private void refuseRead(ShardRead read) {
-        RouterError error = RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
+        RouterError error = read.restorePossible
+                ? RouterError.createRefusal(
+                        ErrorCode.SHARD_UNAVAILABLE,
+                        "Shard %d cannot tell yet that this does not exist. %s"
+                                .formatted(read.shard, Ledger.POSSIBLE_RESTORE_CAUSE),
+                        false,
+                        environment.random())
+                : RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
         refusalCounters
                 .computeIfAbsent(
                         error.code(),

@@ -49,6 +49,8 @@ final class ShardRead {
     int openAttemptCount;
 
     ReadResult.Status lastRefusal = ReadResult.Status.UNAVAILABLE;
+    /** A node lacks the row, and waits for the bank's receipt log. */
+    boolean restorePossible;
     /** A follower refused because its state was too old. */
     boolean wasBehind;
     /** A follower waited for its log without success. The primary is next, unless a follower can answer at once. */

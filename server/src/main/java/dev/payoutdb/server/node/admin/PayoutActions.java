@@ -107,7 +107,9 @@ final class PayoutActions {
     static Optional<AdminResult.Builder> findCancellationRefusal(ShardState state) {
         return state.findIncompleteHistoryCause()
                 .map(cause -> AdminResults.create(
-                        Code.NOT_PRIMARY, "The shard cannot tell yet which payouts were sent. " + cause));
+                        Code.NOT_PRIMARY,
+                        "The shard cannot tell yet which payouts were sent. " + cause
+                                + " To cancel before it sends again, pause the outbox."));
     }
 
     private AdminResult.Builder describeCancellation(StoredPayout payout) {

@@ -160,7 +160,7 @@ final class ReadEvaluator {
         }
         // After a forced failover or a possible restore, an absent payout may well have been paid.
         if (!state.isHistoryComplete()) {
-            return result.setStatus(ReadResult.Status.UNAVAILABLE);
+            return result.setStatus(ReadResult.Status.UNAVAILABLE).setRestorePossible(state.isRestorePossible());
         }
         if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {
             return evaluate(read, nowNanos);

@@ -15,6 +15,10 @@ import java.util.function.Predicate;
  * records of the log change it.
  */
 public final class Ledger {
+    /** Is part of every refusal that a possible restore causes, so that {@code payoutdb pay} can wait for its end. */
+    public static final String POSSIBLE_RESTORE_CAUSE =
+            "After a restart of its witnesses, the shard first waits for the bank's lag bound, 5 minutes by default, and reads the receipt log. That needs a gateway that reaches the bank, and no operator.";
+
     final StoredLedger.Builder row;
     final TotalSet totals;
 
@@ -154,7 +158,9 @@ public final class Ledger {
             blockers.add(
                     isAssumptionDisproved()
                             ? "The shard's data is older than the provider's receipt log. A restore epoch is about to start."
-                            : "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.");
+                            : EpochStarts.assumesCurrentWitnesses(getStart())
+                                    ? POSSIBLE_RESTORE_CAUSE
+                                    : "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.");
         }
         if (isForced() && !isFenceConfirmed()) {
             blockers.add(

@@ -163,6 +163,11 @@ public final class ShardState implements StateView {
     }
 
     @Override
+    public boolean isRestorePossible() {
+        return !reloading && ledgers.findPossibleRestore().isPresent();
+    }
+
+    @Override
     public TokenCheck checkToken(LogPoint token) {
         return ledgers.checkToken(token, getApplied());
     }

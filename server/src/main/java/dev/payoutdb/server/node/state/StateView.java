@@ -28,6 +28,11 @@ public interface StateView {
         return areClaimsComplete();
     }
 
+    /** Returns whether the receipt log has yet to show that the witnesses' disks were current. */
+    default boolean isRestorePossible() {
+        return false;
+    }
+
     TokenCheck checkToken(LogPoint token);
 
     @Nullable
