@@ -50,6 +50,25 @@ public final class PaymentHash {
         return !expected.isEmpty() && expected.equals(getOrCompute(receipt.getPaymentHash(), receipt.getBody()));
     }
 
+    /**
+     * Returns whether {@code receipt} can be neither matched nor refuted: {@code evidence} has no payment hash, {@code body} is
+     * lost, and the receipt is no exact echo, but agrees with every field of the evidence.
+     */
+    public static boolean isUndecidable(PayoutEvidence evidence, ByteString body, Receipt receipt) {
+        if (!evidence.getPaymentHash().isEmpty()
+                || !body.isEmpty()
+                || !receipt.getInvalidReason().isEmpty()
+                || matchesReceipt(evidence, body, receipt)) {
+            return false;
+        }
+        PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        return receipt.getBody().isEmpty()
+                || (echo.getAccountId().equals(evidence.getAccountId())
+                        && echo.getAmountMinor() == evidence.getAmountMinor()
+                        && Ascii.equalsIgnoreCase(echo.getCurrency(), evidence.getCurrency())
+                        && echo.getReplaces().equals(evidence.getReplaces()));
+    }
+
     private static ByteString getOrCompute(ByteString storedHash, ByteString body) {
         return storedHash.isEmpty() && !body.isEmpty()
                 ? compute(Protos.parse(PayoutRequest.parser(), body))

@@ -55,4 +55,33 @@ class PaymentHashTest {
         assertThat(PaymentHash.matchesReceipt(version1, ByteString.EMPTY, receipt))
                 .isFalse();
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            reference: "other" | true
+            account_id: "b"    | false
+            amount_minor: 101  | false
+            currency: "USD"    | false
+            replaces: "j"      | false
+            """)
+    void leavesAnEchoUndecidedThatAgreesWithEvidenceWithoutAPaymentHash(String change, boolean expected)
+            throws TextFormat.ParseException {
+        PayoutRequest request = TextFormat.parse(REQUEST, PayoutRequest.class);
+        PayoutRequest echo = request.toBuilder()
+                .mergeFrom(TextFormat.parse(change, PayoutRequest.class))
+                .build();
+        Receipt receipt = Receipt.newBuilder().setBody(echo.toByteString()).build();
+        PayoutEvidence evidence = PayoutEvidence.newBuilder()
+                .setAccountId(request.getAccountId())
+                .setAmountMinor(request.getAmountMinor())
+                .setCurrency(request.getCurrency())
+                .setReplaces(request.getReplaces())
+                .setRequestHash(RequestHash.compute(request.toByteString()))
+                .build();
+
+        assertThat(PaymentHash.isUndecidable(evidence, ByteString.EMPTY, receipt))
+                .isEqualTo(expected);
+        assertThat(PaymentHash.isUndecidable(evidence, request.toByteString(), receipt))
+                .isFalse();
+    }
 }

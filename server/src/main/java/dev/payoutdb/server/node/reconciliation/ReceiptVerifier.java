@@ -97,6 +97,16 @@ final class ReceiptVerifier {
                 returns.add(receipt);
                 continue;
             }
+            if (payout != null && PaymentHash.isUndecidable(payout.getEvidence(), payout.getBody(), receipt)) {
+                // The body may have been resubmitted and sent in an unknown range. Its conflict stops the payout.
+                if (PayoutRules.isConflictRecorded(payout, receipt.getReceiptId()) && forcedEpoch == 0) {
+                    continue;
+                }
+                if (forcedEpoch != 0 && payout.getReceiptId().isEmpty()) {
+                    outcome.addConflicts(ReceiptConflicts.createUndecidable(receipt));
+                    continue;
+                }
+            }
             Contradiction.Builder contradiction;
             if (!receipt.getInvalidReason().isEmpty()) {
                 contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0);

@@ -28,6 +28,14 @@ public final class ReceiptConflicts {
                 "receipt_id=%s is for other content than the payout with this key.".formatted(receipt.getReceiptId()));
     }
 
+    /** Returns the conflict that stops a payout until its body is known. The receipt, if it matches then, removes it. */
+    public static ConflictingReceipt createUndecidable(Receipt receipt) {
+        return create(
+                receipt,
+                "receipt_id=%s cannot be compared, because this unresolved entry of release 0.3.0 has no bank numbers. Submit the payout again, and it is checked."
+                        .formatted(receipt.getReceiptId()));
+    }
+
     /** Returns the conflict of a receipt that has an {@code invalid_reason}. */
     public static ConflictingReceipt createInvalid(Receipt receipt) {
         return create(
