@@ -933,6 +933,7 @@ paths:
       operationId: declareSiteRestored
       tags: [operations]
       summary: Withdraw the declaration that a site is lost
+      description: It is acknowledged once both coordinators outside the site have stored it.
       parameters:
         - $ref: '#/components/parameters/Site'
         - $ref: '#/components/parameters/SessionToken'
@@ -1949,7 +1950,9 @@ components:
       required: [site, lost, declared_by, version, declarations]
       properties:
         site: {type: string}
-        lost: {type: boolean}
+        lost:
+          type: boolean
+          description: A declaration is in force. It is false during `site_declaration_unconfirmed`.
         declared_by: {$ref: '#/components/schemas/OptionalAttribution'}
         version: {type: integer, description: Changes with each declaration and withdrawal.}
         declarations:

@@ -29,4 +29,6 @@ Only an explicit entry in a credential file revokes a token. If a missing entry 
 ## Costs
 
 - A starting router accepts no token until it has the revocations from a coordinator that has heard from another.
-- While the one surviving copy of a withdrawal is down, and the other disk that had it is old, the site counts as lost.
+- A withdrawal needs [both coordinators outside its site](bugs/old-coordinator-revives-declaration.md). At first any two sufficed, and the site
+  counted as lost while the one surviving copy was down.
+- While the one surviving copy of a declaration is down, and the other disk that had it is old, the site does not count as lost. The witnesses then keep more, and not less.

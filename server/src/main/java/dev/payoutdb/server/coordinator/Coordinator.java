@@ -16,6 +16,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.health.ConditionCodes;
 import dev.payoutdb.server.protocol.RecordReplica;
+import dev.payoutdb.server.protocol.ValueAge;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ public final class Coordinator {
 
     private static final long SITE_POLL_INTERVAL_MS = 500;
 
+    /** How long the site records are withheld for a declaration's confirmation, which takes one exchange if both holders run. */
+    private static final long CONFIRMATION_TIMEOUT_MS = 3_000;
+
     private final Environment environment;
     private final CoordinationStore store;
     private final ReadBatcher localReads;
@@ -38,6 +42,7 @@ public final class Coordinator {
     private volatile List<DeclareSite> lostSites = List.of();
 
     private final RecordReplica records;
+    private final ValueAge<List<String>> unconfirmedSitesAge;
     private final FinalPromiseTable finalPromises = new FinalPromiseTable();
 
     /** {@code recordWriter} makes a change of {@code storedRecords} durable before it returns. */
@@ -47,6 +52,7 @@ public final class Coordinator {
             ClusterRecords storedRecords,
             Consumer<ClusterRecords> recordWriter) {
         records = new RecordReplica(environment, true, storedRecords, recordWriter);
+        unconfirmedSitesAge = new ValueAge<>(environment.loop());
         this.environment = environment;
         this.store = store;
         localReads = new ReadBatcher(environment.loop(), store, false);
@@ -69,6 +75,10 @@ public final class Coordinator {
     private void reportLostSites(Conditions.Sink sink) {
         for (DeclareSite declaration : lostSites) {
             String site = declaration.getSite();
+            if (!records.getConfirmations().isConfirmed(site)) {
+                reportUnconfirmedSite(site, sink);
+                continue;
+            }
             sink.add(
                     ConditionCodes.SITE_DECLARED_LOST,
                     Severity.WARNING,
@@ -76,6 +86,28 @@ public final class Coordinator {
                     "The site is declared lost, so one region has the only copy of new payouts.",
                     "Rebuild the site, and withdraw the declaration: payoutdb site restore");
         }
+    }
+
+    private void reportUnconfirmedSite(String site, Conditions.Sink sink) {
+        if (!awaitsConfirmation()) {
+            String holders = String.join(" and ", records.getConfirmations().listHolders(site));
+            sink.add(
+                    "site_declaration_unconfirmed",
+                    Severity.WARNING,
+                    "site " + site,
+                    "Its declaration as lost is not in force. %s have not been in contact since a restart, so it may have been withdrawn."
+                            .formatted(holders),
+                    "Start both, or if the site is still lost, repeat: payoutdb site declare-lost");
+        }
+    }
+
+    private boolean awaitsConfirmation() {
+        List<String> sites = records.getRecords().getSitesList().stream()
+                .filter(DeclareSite::getLost)
+                .map(DeclareSite::getSite)
+                .filter(site -> !records.getConfirmations().isConfirmed(site))
+                .toList();
+        return unconfirmedSitesAge.getAgeMs(sites) < CONFIRMATION_TIMEOUT_MS && !sites.isEmpty();
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
@@ -161,9 +193,13 @@ public final class Coordinator {
         ReadBatcher reads = request.getThroughQuorumWrite() ? quorumReads : localReads;
         reads.readCluster(stored -> {
             CoordinatorReply cluster = mergeSites(stored);
+            if (awaitsConfirmation() && request.getSiteRecords()) {
+                return;
+            }
             CoordinatorReply.Builder reply = CoordinatorReply.newBuilder();
             cluster.getSiteRecordsMap().values().stream()
                     .filter(DeclareSite::getLost)
+                    .filter(declaration -> records.getConfirmations().isConfirmed(declaration.getSite()))
                     .forEach(declaration ->
                             reply.addLostSites(declaration.toBuilder().clearEarlier()));
             if (request.getSiteRecords()) {
@@ -183,18 +219,25 @@ public final class Coordinator {
             LOG.warn("Ignoring DeclareSite from peer={}: site is empty", peer);
             return;
         }
+        if (declaration.getLost() && !records.getConfirmations().isHolder(declaration.getSite())) {
+            // Only a holder can confirm it. Every quorum has one, and the router asks the next coordinator.
+            return;
+        }
         // A refused declaration writes nothing, so the read needs its own quorum write to be current.
         ReadCluster read = ReadCluster.newBuilder()
                 .setThroughQuorumWrite(true)
                 .setSiteRecords(true)
                 .build();
         Runnable sendReply =
-                () -> readCluster(0, read, reply -> records.awaitSecondCopy(() -> replySender.accept(reply)));
+                () -> readCluster(0, read, reply -> records.awaitCopies(declaration, () -> replySender.accept(reply)));
         if (records.getRecords().getSitesList().stream()
                 .anyMatch(known -> known.getSite().equals(declaration.getSite())
                         && !CoordinationStore.supersedes(declaration, known.getVersion()))) {
             sendReply.run();
         } else {
+            if (declaration.getLost()) {
+                records.getConfirmations().recordNewDeclaration(declaration.getSite());
+            }
             store.declareSite(declaration, () -> environment.loop().execute(sendReply));
         }
     }

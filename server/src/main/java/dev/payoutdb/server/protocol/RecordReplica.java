@@ -12,11 +12,13 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -33,16 +35,21 @@ public final class RecordReplica implements Network.Receiver {
             .thenComparingLong(DeclareSite::getTimestampMs)
             .thenComparing(DeclareSite::toByteString, ByteString.unsignedLexicographicalComparator());
 
+    private record CopyWaiter(BooleanSupplier isCopied, Runnable callback) {}
+
     private final Environment environment;
     private final boolean isCoordinator;
     private final Consumer<ClusterRecords> onChanged;
-    private final List<Runnable> copyCallbacks = new ArrayList<>();
+    private final List<CopyWaiter> copyWaiters = new ArrayList<>();
+    private final SiteConfirmations confirmations;
     private final ValueAge<List<DeclareSite>> sitesAge;
     private ClusterRecords records;
     private long fullDigest;
     private long tokenDigest;
     private boolean current;
-    private boolean copied;
+
+    /** The coordinators that have stored all that this copy has. */
+    private final Set<String> copyHolders = new HashSet<>();
 
     /** {@code onChanged} runs before any peer learns of the change. A coordinator makes its copy durable in it. */
     public RecordReplica(
@@ -51,6 +58,7 @@ public final class RecordReplica implements Network.Receiver {
         this.isCoordinator = isCoordinator;
         this.onChanged = onChanged;
         records = stored;
+        confirmations = new SiteConfirmations(environment);
         sitesAge = new ValueAge<>(environment.loop());
         updateDigests();
     }
@@ -62,6 +70,10 @@ public final class RecordReplica implements Network.Receiver {
 
     public ClusterRecords getRecords() {
         return records;
+    }
+
+    public SiteConfirmations getConfirmations() {
+        return confirmations;
     }
 
     /** Returns a lower bound of the time since the last change of any site's record. */
@@ -90,22 +102,28 @@ public final class RecordReplica implements Network.Receiver {
         if (!merged.equals(records)) {
             onChanged.accept(merged);
             records = merged;
-            copied = false;
+            copyHolders.clear();
             updateDigests();
             sendDigests();
         }
     }
 
-    /** Runs {@code callback} once another coordinator has stored all that this copy has now. Only the newest callbacks are kept. */
-    public void awaitSecondCopy(Runnable callback) {
-        if (copied || listPeers().isEmpty()) {
+    /**
+     * Runs {@code callback} once all that this copy has now is stored by another coordinator, or for a withdrawal by both holders
+     * of its site. Only the newest callbacks are kept.
+     */
+    public void awaitCopies(DeclareSite declaration, Runnable callback) {
+        BooleanSupplier isCopied = () -> declaration.getLost()
+                ? !copyHolders.isEmpty() || listPeers().isEmpty()
+                : copyHolders.containsAll(confirmations.listOtherHolders(declaration.getSite()));
+        if (isCopied.getAsBoolean()) {
             callback.run();
             return;
         }
-        if (copyCallbacks.size() >= MAX_COPY_CALLBACKS) {
-            copyCallbacks.removeFirst();
+        if (copyWaiters.size() >= MAX_COPY_CALLBACKS) {
+            copyWaiters.removeFirst();
         }
-        copyCallbacks.add(callback);
+        copyWaiters.add(new CopyWaiter(isCopied, callback));
         sendDigests();
     }
 
@@ -117,6 +135,11 @@ public final class RecordReplica implements Network.Receiver {
         boolean differs = exchange.getDigest() != (includesSites ? fullDigest : tokenDigest);
         if (includesSites && !differs) {
             sitesAge.observeValue(records.getSitesList(), exchange.getSitesAgeMs());
+            confirmations.recordComparison(peer);
+            for (DeclareSite site : records.getSitesList()) {
+                confirmations.recordPeerConfirmation(
+                        peer, site.getSite(), exchange.getConfirmedSitesList().contains(site.getSite()));
+            }
         }
         if (!exchange.getIsReply()) {
             sendExchange(peer, true, includesSites, differs);
@@ -127,10 +150,12 @@ public final class RecordReplica implements Network.Receiver {
             sendExchange(peer, false, includesSites, true);
             return;
         }
-        copied = true;
-        List<Runnable> callbacks = List.copyOf(copyCallbacks);
-        copyCallbacks.clear();
-        callbacks.forEach(Runnable::run);
+        copyHolders.add(peer);
+        List<CopyWaiter> satisfiedWaiters = copyWaiters.stream()
+                .filter(waiter -> waiter.isCopied().getAsBoolean())
+                .toList();
+        copyWaiters.removeAll(satisfiedWaiters);
+        satisfiedWaiters.forEach(waiter -> waiter.callback().run());
     }
 
     private List<String> listPeers() {
@@ -151,6 +176,12 @@ public final class RecordReplica implements Network.Receiver {
                 .setDigest(includesSites ? fullDigest : tokenDigest)
                 .setSitesAgeMs(includesSites ? getSitesAgeMs() : 0)
                 .setCurrent(current);
+        if (includesSites) {
+            records.getSitesList().stream()
+                    .map(DeclareSite::getSite)
+                    .filter(confirmations::isConfirmed)
+                    .forEach(exchange::addConfirmedSites);
+        }
         if (includesRecords) {
             exchange.setRecords(
                     includesSites ? records : records.toBuilder().clearSites().build());

@@ -73,7 +73,18 @@ final class SiteDeclarationRequest {
                                 storeDeclaration(declaration, reply);
                             }
                         },
-                        callback));
+                        (Result<DeclareSite> failure) -> callback.accept(explainFailure(declaration, failure))));
+    }
+
+    private Result<DeclareSite> explainFailure(DeclareSite declaration, Result<DeclareSite> result) {
+        return !declaration.getLost() && result instanceof Result.Failure<DeclareSite>(RouterError error)
+                ? new Result.Failure<>(RouterError.createRefusal(
+                        error.code(),
+                        "%s The withdrawal may be in force, but is acknowledged only while both coordinators outside site=%s run."
+                                .formatted(error.message(), declaration.getSite()),
+                        error.outcomeUnknown(),
+                        environment.random()))
+                : result;
     }
 
     private Optional<String> findConflict(DeclareSite declaration, CoordinatorReply sites) {

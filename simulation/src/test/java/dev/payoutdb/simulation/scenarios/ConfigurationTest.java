@@ -230,6 +230,49 @@ class ConfigurationTest extends ForcedScenario {
     }
 
     @SeededTest
+    void revivesNoDeclarationWhileTheLastCopyOfItsWithdrawalIsDown(long seed) {
+        start(seed);
+        Machine east = getMachine("coordinator-east");
+        Machine west = getMachine("coordinator-west");
+        Machine central = getMachine("coordinator-central");
+        operator.declareSite(Site.WEST, true);
+        cluster.runFor(OBSERVATION_MS);
+        Machine.DiskImage oldDisk = central.copyDisk();
+        west.crash();
+        operator.declareSite(Site.WEST, false);
+        cluster.runFor(OBSERVATION_MS);
+        east.crash();
+        central.restoreDisk(oldDisk);
+        central.start();
+        west.start();
+        assertThat(recordLostSiteCounts()).containsOnly(0);
+
+        operator.declareSite(Site.WEST, true);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(recordLostSiteCounts()).containsOnly(1);
+    }
+
+    @SeededTest
+    void keepsADeclarationInForceAfterARestartOfTheRemainingCoordinators(long seed) {
+        start(seed);
+        getMachine("coordinator-west").crash();
+        operator.declareSite(Site.WEST, true);
+        cluster.runFor(OBSERVATION_MS);
+        restart(getMachine("coordinator-east"));
+        restart(getMachine("coordinator-central"));
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(recordLostSiteCounts()).containsOnly(1);
+    }
+
+    private List<Integer> recordLostSiteCounts() {
+        List<Packet> replies = recordPackets(matchTo(firstPrimary, MessageCase.COORDINATOR_REPLY));
+        cluster.runFor(TIMEOUT_MS);
+        return replies.stream()
+                .map(packet -> packet.envelope().getCoordinatorReply().getLostSitesCount())
+                .toList();
+    }
+
+    @SeededTest
     void givesNoBatchToAGatewayThatWouldResendAfterOtherStatuses(long seed) {
         start(seed);
         getMachine("gateway-central")

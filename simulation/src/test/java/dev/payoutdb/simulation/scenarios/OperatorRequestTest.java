@@ -240,6 +240,19 @@ class OperatorRequestTest extends Scenario {
     }
 
     @SeededTest
+    void acknowledgesAWithdrawalOnlyWithBothCoordinatorsOutsideItsSite(long seed) {
+        start(seed);
+        assertThat(declareSite(Site.EAST, true).get()).isInstanceOf(Result.Success.class);
+        Machine coordinator = getMachine("coordinator-west");
+        coordinator.crash();
+        assertError(declareSite(Site.EAST, false).get(), ErrorCode.SHARD_UNAVAILABLE);
+        assertThat(readSiteRecord().getLost()).isFalse();
+        coordinator.start();
+        cluster.runFor(3_000);
+        assertThat(declareSite(Site.EAST, false).get()).isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
     void recordsEachOfEqualConcurrentDeclarations(long seed) {
         start(seed);
         for (boolean lost : List.of(true, false)) {

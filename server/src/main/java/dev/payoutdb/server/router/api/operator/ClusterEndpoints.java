@@ -37,7 +37,12 @@ public final class ClusterEndpoints {
                         "data",
                         getSites(),
                         (json, site) -> writeSite(
-                                json, site, reply.getSiteRecordsOrDefault(site, DeclareSite.getDefaultInstance())),
+                                json,
+                                site,
+                                reply.getSiteRecordsOrDefault(site, DeclareSite.getDefaultInstance()),
+                                reply.getLostSitesList().stream()
+                                        .map(DeclareSite::getSite)
+                                        .anyMatch(site::equals)),
                         json -> {
                             json.writeNumberField("age_ms", reply.getSiteRecordsAgeMs());
                             json.writeNullField("next_cursor");
@@ -62,7 +67,7 @@ public final class ClusterEndpoints {
                             : request.getExpectedVersion("the site's version from GET /v1/sites");
                     exchange.continueAfter(
                             client.addCommitWait(client.declareSite(declaration, expectedVersion)),
-                            stored -> exchange.reply(200, json -> writeSite(json, site, stored)));
+                            stored -> exchange.reply(200, json -> writeSite(json, site, stored, lost)));
                 });
     }
 
@@ -93,12 +98,13 @@ public final class ClusterEndpoints {
                 .toList();
     }
 
-    private static void writeSite(JsonGenerator json, String site, DeclareSite latest) throws IOException {
+    private static void writeSite(JsonGenerator json, String site, DeclareSite latest, boolean isLost)
+            throws IOException {
         json.writeStartObject();
         json.writeStringField("site", site);
-        json.writeBooleanField("lost", latest.getLost());
+        json.writeBooleanField("lost", isLost);
         JsonValues.writeAttribution(
-                json, "declared_by", latest.getLost() ? latest.getAttribution() : Attribution.getDefaultInstance());
+                json, "declared_by", isLost ? latest.getAttribution() : Attribution.getDefaultInstance());
         json.writeNumberField("version", latest.getVersion());
         json.writeArrayFieldStart("declarations");
         if (latest.hasAttribution()) {
