@@ -10,6 +10,6 @@
 
 It also validates receipts, and obeys `not_processed_statuses`, as the built-in adapter does.
 
-**Cost.** The property applies to the whole JVM, in which nothing else uses `HttpURLConnection`.
+**Cost.** The property applies to the whole gateway, in which nothing else uses `HttpURLConnection`.
 
 **Test.** `CheckAdapterCommandTest.exampleReadsEveryLookupPageOnItsOwnConnectionAndReportsRejectedCursor`.

@@ -12,6 +12,7 @@ information, and each list of guesses was incomplete. `--add-rows` had no check 
 | Case | Check |
 |---|---|
 | A row is added to a run | `AddedRows` joins it with the run's payouts by account and amount, by holder and account number, and by destination and amount. The key plays no part. A payout whose key is in the file too is no candidate. |
+| An earlier file of that run is paid again | The same. Its rows are in the manifest, but a later file may have paid them. My first fix missed this. |
 | Any other new row | `EarlierPayments` lists the account's last payouts, and `IdentifierSpelling` compares the keys in a canonical form. Two non-ASCII keys match if some pair of charsets gives them the same bytes. |
 | Key and account may both be rewritten, outside a run | The lookup of guessed spellings stays, now for every row. |
 | An error value, a placeholder or a `?` | The row can only replay. |
@@ -26,8 +27,8 @@ information, and each list of guesses was incomplete. `--add-rows` had no check 
   That criterion needs an account ID that a spreadsheet may have rewritten, and no criterion counts if several accounts of the run share it.
 
 **Cost.** One read for each compared account: the first 1,000 rows, and every new row whose own key is not plain text. A numeric key
-with a numeric account ID adds up to 13 lookups, and waits while one of their shards is down. `--add-rows` lists the run, and needs
-every shard. Keys of one account that differ only in case or punctuation are refused.
+with a numeric account ID adds up to 13 lookups, and waits while one of their shards is down. On a loaded machine, 100,000 such rows took about 100 s
+with one batch at a time, and 11 s with plain keys; four batches now run at once. A run with several files is listed, and needs every shard. Keys of one account that differ only in case or punctuation are refused.
 
 **Tests.** `InputRulesIT`, `IdentifierSpellingTest`, `PayrollFileTest.refusesDamagedIdentifier` and
 `refusesKeyColumnThatByteOrderMarkHides`, and `NewPayoutRulesTest.refusesAccountWithInvisibleCharacter`.

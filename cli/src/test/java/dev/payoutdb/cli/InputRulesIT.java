@@ -32,6 +32,7 @@ class InputRulesIT extends AbstractCommandTest {
         checkAddedRows();
         checkFileThatLaterFileHasPaid();
         checkKeyBuiltFromRewrittenAccountId();
+        checkRewrittenKeyOfOldPayout();
         checkUnmappedKeyColumn();
         checkMarkedReplacedKey();
     }
@@ -159,6 +160,15 @@ class InputRulesIT extends AbstractCommandTest {
         assertThat(runCommand(5, "pay", writePayroll("acme-644,644,9.50,USD,011000015,123,Ann\n"))
                         .errorOutput())
                 .contains("key acme-00644 has paid");
+    }
+
+    private void checkRewrittenKeyOfOldPayout() throws IOException {
+        for (int week = 0; week < 30; week++) {
+            client.openSession().submitPayout(new PayoutRequest("week-" + week, "weekly", 950, "USD", DESTINATION));
+        }
+        assertThat(runCommand(5, "pay", writePayroll("WEEK-0,weekly,9.50,USD,011000015,123,Ann\n"))
+                        .errorOutput())
+                .contains("key week-0 has paid");
     }
 
     private void checkUnmappedKeyColumn() throws IOException {

@@ -2,6 +2,7 @@ package dev.payoutdb.cli.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.LocalClusterAccess;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -22,9 +23,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +53,12 @@ public final class AuditCommand extends OperatorCommand {
             paramLabel = "F",
             description = "Read the provider's token from this file.")
     private @Nullable Path providerTokenFile;
+
+    @Option(
+            names = "--retired-provider",
+            paramLabel = "U=F",
+            description = "The URL of an earlier bank that has paid payouts, and the file with its token. Repeatable.")
+    private Map<URI, Path> tokenFilesByRetiredUrl = new LinkedHashMap<>();
 
     @Option(
             names = "--provider-ca-file",
@@ -81,10 +92,24 @@ public final class AuditCommand extends OperatorCommand {
         TimeRange range = times.getRange();
         ClientOptions providerOptions = createProviderOptions();
         AuditReport report;
-        try (ProviderClient provider = new ProviderClient(providerOptions);
+        try (Closer closer = Closer.create();
+                ProviderClient provider = new ProviderClient(providerOptions);
                 PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
+            List<ProviderClient> retiredProviders = new ArrayList<>();
+            for (Map.Entry<URI, Path> retired : tokenFilesByRetiredUrl.entrySet()) {
+                ProviderClient retiredProvider = new ProviderClient(new ClientOptions(
+                                List.of(retired.getKey()),
+                                Files.readString(retired.getValue()).strip())
+                        .setCaFile(providerCaFile)
+                        .setRetryTimeout(getRetryTimeout()));
+                closer.register(retiredProvider::close);
+                retiredProviders.add(retiredProvider);
+            }
             report = runAudit(
-                    new HttpAuditSources(client, provider, new ForeignReceipts(operator)), range, reportFile, terminal);
+                    new HttpAuditSources(client, provider, retiredProviders, new ForeignReceipts(operator)),
+                    range,
+                    reportFile,
+                    terminal);
             if (reportFile != null) {
                 reportFile.commit();
             }

@@ -13,11 +13,21 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the routers and the provider. */
-record HttpAuditSources(PayoutdbClient client, ProviderClient provider, ForeignReceipts foreignReceipts)
+/** Reads the routers and the provider. The {@code retiredProviders} are asked only for the keys that those two have. */
+record HttpAuditSources(
+        PayoutdbClient client,
+        ProviderClient provider,
+        List<ProviderClient> retiredProviders,
+        ForeignReceipts foreignReceipts)
         implements AuditSources {
+    @Override
+    public boolean scansWholeLog() {
+        return retiredProviders.isEmpty();
+    }
+
     @Override
     public void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException {
         scanPayouts(TimeRange.ALL, pageConsumer);
@@ -98,7 +108,8 @@ record HttpAuditSources(PayoutdbClient client, ProviderClient provider, ForeignR
 
     @Override
     public List<AuditRecord> lookUpReceipts(List<String> keys) {
-        return provider.lookUpReceipts(keys).stream()
+        return Stream.concat(Stream.of(provider), retiredProviders.stream())
+                .flatMap(bank -> bank.lookUpReceipts(keys).stream())
                 .map(AuditRecord::fromReceipt)
                 // The scan of the log reports the invalid ones.
                 .filter(AuditRecord::isValid)

@@ -48,9 +48,6 @@ final class ControlTotals {
         long firstAmountMinor;
         /** The first row whose amount is the sum of those before it, or 0. */
         long sumRowNumber;
-
-        int maxDigitCount;
-        int maxDecimalPlaceCount;
     }
 
     /** {@code currency} is empty if the source does not name one. */
@@ -102,8 +99,6 @@ final class ControlTotals {
             rows.sumRowNumber = row.number();
         }
         rows.sum.add(request.amountMinor());
-        rows.maxDigitCount = Math.max(rows.maxDigitCount, countDigits(request));
-        rows.maxDecimalPlaceCount = Math.max(rows.maxDecimalPlaceCount, countDecimalPlaces(row.getCell("amount")));
         for (int index = 0; index < row.cells().size(); index++) {
             maxCellLengths[index] = Math.max(
                     maxCellLengths[index], row.cells().get(index).strip().length());
@@ -137,10 +132,6 @@ final class ControlTotals {
     private static int countDecimalPlaces(String amount) {
         int separatorIndex = Math.max(amount.lastIndexOf('.'), amount.lastIndexOf(','));
         return separatorIndex < 0 ? 0 : amount.length() - separatorIndex - 1;
-    }
-
-    private static int countDigits(PayoutRequest request) {
-        return Long.toString(request.amountMinor()).length();
     }
 
     /** Throws unless every expectation holds. {@code sums} are those of the file's payouts, by currency. */
@@ -212,17 +203,12 @@ final class ControlTotals {
         }
     }
 
-    private boolean mayBeCutAmount(String cell, PayoutRequest request) {
-        CurrencyRows rows = requireNonNull(rowsByCurrency.get(request.currency()));
-        int decimalPlaceCount = countDecimalPlaces(cell);
+    /** Only a currency symbol or the last of its decimals proves that an amount is whole. */
+    private static boolean mayBeCutAmount(String cell, PayoutRequest request) {
         int fractionDigitCount = Currency.getInstance(request.currency()).getDefaultFractionDigits();
-        if (!Character.isDigit(cell.charAt(cell.length() - 1))
-                || (fractionDigitCount > 0 && decimalPlaceCount >= fractionDigitCount)) {
-            return false;
-        }
-        return rows.sum.getCount() == 1
-                || decimalPlaceCount < rows.maxDecimalPlaceCount
-                || countDigits(request) < rows.maxDigitCount;
+        return !Character.isLetter(cell.charAt(cell.length() - 1))
+                && Character.getType(cell.charAt(cell.length() - 1)) != Character.CURRENCY_SYMBOL
+                && (fractionDigitCount == 0 || countDecimalPlaces(cell) < fractionDigitCount);
     }
 
     private static ExpectedTotal parseOption(String option) {

@@ -40,6 +40,11 @@ final class EarlierPayments {
     /** An account's newest payouts that are compared with its rows, besides two for each row. */
     private static final int HISTORY_LENGTH = 24;
 
+    /** The first rows are compared with a longer history, which finds a rewritten file of years ago. */
+    private static final int LONG_HISTORY_ROW_COUNT = 100;
+
+    private static final int LONG_HISTORY_LENGTH = 2_000;
+    private static final int HISTORY_PAGE_SIZE = 200;
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENT_BATCH_COUNT = 4;
     private static final int CONCURRENT_READ_COUNT = 16;
@@ -222,7 +227,11 @@ final class EarlierPayments {
     private void compareHistory(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
         List<StoredPayout> history;
         try {
-            history = readHistory(client, rows.getFirst().request().accountId(), HISTORY_LENGTH + 2 * rows.size());
+            history = readHistory(
+                    client,
+                    rows.getFirst().request().accountId(),
+                    (rows.getFirst().rowNumber() <= LONG_HISTORY_ROW_COUNT ? LONG_HISTORY_LENGTH : HISTORY_LENGTH)
+                            + 2 * rows.size());
         } catch (PayoutdbException.NotFoundException _) {
             return;
         } catch (PayoutdbException error) {
@@ -269,7 +278,7 @@ final class EarlierPayments {
         List<Payout> payouts = new ArrayList<>();
         String cursor = null;
         do {
-            Page<Payout> page = listing.getPage(cursor, Math.min(maxCount - payouts.size(), Listing.PAYOUT_PAGE_SIZE));
+            Page<Payout> page = listing.getPage(cursor, Math.min(maxCount - payouts.size(), HISTORY_PAGE_SIZE));
             payouts.addAll(page.data());
             cursor = page.nextCursor();
         } while (cursor != null && payouts.size() < maxCount);

@@ -101,17 +101,38 @@ class InvalidReceiptTest {
                 .containsExactly("receipt_without_payout");
     }
 
-    private JsonNode runAudit(List<String> log) throws IOException {
-        return runAudit(log, 4);
+    @Test
+    void countsTheReceiptsOfARetiredProvider() throws IOException {
+        HttpServer retired = startServer(List.of(VALID));
+        try {
+            String option = "--retired-provider=http://127.0.0.1:%d=%s"
+                    .formatted(retired.getAddress().getPort(), directory.resolve("token"));
+
+            assertThat(runAudit(List.of(), 0, option).get("balanced").asBoolean())
+                    .isTrue();
+            assertThat(runAudit(List.of(VALID.replace("r1", "r2")), 4, option).findValuesAsText("kind"))
+                    .containsExactly("duplicate");
+        } finally {
+            retired.stop(0);
+        }
     }
 
-    private JsonNode runAudit(List<String> log, int expectedExitCode, String... options) throws IOException {
+    private static HttpServer startServer(List<String> log) throws IOException {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 0,
                 "/",
                 exchange -> sendReply(exchange, log));
         server.start();
+        return server;
+    }
+
+    private JsonNode runAudit(List<String> log) throws IOException {
+        return runAudit(log, 4);
+    }
+
+    private JsonNode runAudit(List<String> log, int expectedExitCode, String... options) throws IOException {
+        HttpServer server = startServer(log);
         try {
             String url = "http://127.0.0.1:" + server.getAddress().getPort();
             Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
@@ -147,7 +168,11 @@ class InvalidReceiptTest {
             case "/v1/receipts" ->
                 String.join(",", selectAfter(log, exchange.getRequestURI().getQuery()));
             case "/v1/receipts/lookup" ->
-                String.join(",", isFirstPage ? log.subList(0, 1) : log.subList(1, log.size()));
+                String.join(
+                        ",",
+                        isFirstPage
+                                ? log.stream().limit(1).toList()
+                                : log.stream().skip(1).toList());
             case "/v1/unexplained-receipts" ->
                 "{\"kind\": \"unknown_key\", \"idempotency_key\": \"earlier\", \"receipt_id\": \"r2\", \"accepted\": true}";
             default -> "";

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class PayrollFileTest {
@@ -359,13 +360,25 @@ class PayrollFileTest {
         "JPY,315000 280000 31,5",
         "USD,18,5",
         "USD,2150.75 1500 18.75,0",
-        "USD,900 1500 1840,0",
+        "USD,900 1500 1840,5",
+        "JPY,315000 280000 125000,5",
+        "EUR,900€ 1840€,0",
         "KWD,750.250 1250.000,0"
     })
     void refusesLastAmountThatMayBeCut(String currency, String amounts, int expectedExitCode) throws IOException {
         String text = createAmountFile(currency, amounts.split(" "));
         runDryRun(text, "--pay-run=jan").expectExit(expectedExitCode);
         runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a control total, a file that is cut between two rows equals a whole file",
+            withExceptions = AssertionError.class)
+    void refusesFileThatIsCutBetweenRows() throws IOException {
+        String text = createAmountFile("USD", "2150.75", "1840.00", "987.65");
+        runDryRun(text.substring(0, text.lastIndexOf('\n') + 1), "--pay-run=jan")
+                .expectExit(5);
     }
 
     @Test
