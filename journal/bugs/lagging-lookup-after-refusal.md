@@ -14,16 +14,16 @@ Without such a request the batch waits for the [lag bound](../receipt-lag.md).
 |---|---|
 | Resend one payout as a probe | Not built. It pays that worker twice. |
 | Ask an operator | Not built. The last request of every throttled payroll would need one. |
-| Always wait for the bound | Isolating one rejected payout takes several rounds, of 5 minutes each. |
 | Wait for twice the lag that an earlier request has shown | A bank may begin to lag at the moment at which it throttles. |
 | The same, but at least a fifth of the bound after a 429 only | The new test paid twice after a false 422, with a lag of 45 s that began with it. |
-| **The same, but always at least a fifth of the bound** | Chosen. It still assumes that a prompt bank's lag does not jump above that minute. |
+| The same, but always at least a fifth of the bound | It was built first. A lag that jumps above that minute pays twice, although it is within the documented bound. |
+| **Always wait for the bound** | Chosen. It needs one assumption, which restores share. |
 
 The longer wait had two side effects. A gateway forgot a rejected request after 10 s, so its payouts would have been sent unsplit for ever; it now keeps
 inactive entries. And a shard with `max_in_flight_payouts` refused payouts formed no batch, so no later request could exist; it now sends one payout as a probe.
 
-**Cost.** Under load, a refused payout waits about 2 s instead of 1 s, with a second lookup. The last refused request of a burst waits 1 minute, and one on an idle
-cluster 5 minutes, unless the bank states a lower bound.
+**Cost.** Under load, a refused payout waits about 2 s instead of 1 s, with a second lookup. The last refused request of a burst waits 5 minutes, unless the bank states a lower bound. On an idle cluster, so does
+each round that isolates a rejected payout.
 
 **Test.** `RefusalTest.paysAFalselyRefusedPayoutOnceAtALaggingBank`, `resendsOnceALaterRequestIsVisible`, `resendsAfterTheLagBoundWithoutALaterRequest` and
 `isolatesARejectedPayoutThatReturnsAfterTheLagBound`. The random simulation now refuses falsely with any lag up to its bound.

@@ -9,7 +9,7 @@ run was fully paid, and no alarm was raised.
 
 **Fix.** When the last paying receipt of a payout that is `paid` without a receipt of its own comes back, the payout is `declined` with that return, and can be reissued.
 If only an operator says so, it becomes `uncertain` again, because no record of the bank supports a replacement. `ReturnRepair` reopens the rows that 0.4.0 has stored, if this
-cluster sent them. No index finds the others.
+cluster sent them. No index finds the others, so they change when the first epoch after the upgrade reads the whole log again.
 
 **First attempt.** The bank's return also made it `uncertain`. `pay --wait` then waited for a result that could never come, and an operator had to resolve the payout again.
 

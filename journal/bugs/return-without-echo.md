@@ -17,6 +17,6 @@ no field that could state an amount. Otherwise it is a conflict of the payout.
 | Require the echo in the manual | The payout would still say `paid`. |
 
 **Cost.** A read of the log that finds a keyless return reads all payouts of the shard, in slices beside other work. Later returns wait for that. Such a return also still raises
-`unexplained_receipts`, because no shard knows whether another has found its payout. Returns that 0.4.0 has read are not read again.
+`unexplained_receipts`, because no shard knows whether another has found its payout. Keyless returns that 0.4.0 has read, and raised that alarm for, are not searched for.
 
 **Test.** `BankEchoTest.appliesAReturnWithoutAnEchoToThePayoutOfItsReceipt` and `ProviderJsonTest.readsAReturnWithoutAnEcho`.

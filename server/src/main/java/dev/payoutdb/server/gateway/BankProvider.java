@@ -124,6 +124,7 @@ public interface BankProvider extends AutoCloseable {
                 .setIdempotencyKey(key)
                 .setReceiptId(Ascii.truncate(receiptId, PayoutValidator.MAX_KEY_LENGTH, "..."))
                 .setMayBeReplacement(mayBeReplacement)
+                .setMayBeReturn(true)
                 .setInvalidReason(reason)
                 .build();
     }

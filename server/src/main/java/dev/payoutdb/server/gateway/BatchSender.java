@@ -357,7 +357,6 @@ final class BatchSender {
         Refusal refusal = Refusal.newBuilder()
                 .setLookupDelayMs(getLookupDelayMs(request))
                 .setControlKey(getLastAnsweredKey())
-                .setControlKeySentAtMs(lastAnsweredSentAtMs)
                 .setRefusedAtMs(environment.loop().monotonicMillis())
                 .build();
         for (Batch batch : request.members()) {

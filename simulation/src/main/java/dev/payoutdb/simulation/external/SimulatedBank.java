@@ -366,10 +366,13 @@ public final class SimulatedBank {
         Receipt receipt = arrival.receipt();
         return isReceiptInvalid(receipt.getIdempotencyKey())
                 ? BankProvider.createInvalidReceipt(
-                        isKeyUnreadable(receipt.getIdempotencyKey()) ? "" : receipt.getIdempotencyKey(),
-                        receipt.getReceiptId(),
-                        !getReplacedKey(receipt).isEmpty(),
-                        "result must be paid or declined")
+                                isKeyUnreadable(receipt.getIdempotencyKey()) ? "" : receipt.getIdempotencyKey(),
+                                receipt.getReceiptId(),
+                                !getReplacedKey(receipt).isEmpty(),
+                                "amount_minor must be positive")
+                        .toBuilder()
+                        .setMayBeReturn(!receipt.getReturnedReceiptId().isEmpty())
+                        .build()
                 : createEcho(receipt);
     }
 

@@ -209,7 +209,7 @@ class RefusalTest extends Scenario {
         "3000, false, false",
         "3000, true, false",
         "3000, true, true",
-        "45000, true, false",
+        "200000, true, false",
         "200000, false, true"
     })
     void paysAFalselyRefusedPayoutOnceAtALaggingBank(long lagMs, boolean hasEarlierPayout, boolean hasLaterPayouts) {
@@ -253,7 +253,7 @@ class RefusalTest extends Scenario {
 
     @Test
     void isolatesARejectedPayoutThatReturnsAfterTheLagBound() {
-        startWithDefaultLagBound(new ClusterConfig());
+        start(2, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 60_000));
         setBankConnected(false);
         List<String> keys = writePayouts(30);
         bank.rejectPayout(keys.getFirst());

@@ -342,7 +342,9 @@ final class RefusalVerifier {
                 }
                 members.add(check);
                 controlKeys.addAll(check.controlKeys);
-                controlKeys.addAll(check.visibility.listControlKeys());
+                if (!check.visibility.getLaterKey().isEmpty()) {
+                    controlKeys.add(check.visibility.getLaterKey());
+                }
                 memberKeys.addAll(check.stored.getBatch().getIdempotencyKeysList());
             }
             sendLookup(Iterators.partition(Sets.union(controlKeys, memberKeys).iterator(), MAX_LOOKUP_KEYS));

@@ -9,10 +9,11 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.LedgerBook;
+import dev.payoutdb.server.node.state.PayoutReturns;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 
-/** Compares the provider's whole receipt log with the shard after a failover, and attaches the result to the ledgers. */
+/** Compares the provider's whole receipt log with the shard after a failover or the upgrade, and attaches the result to the ledgers. */
 final class LogComparison {
     /** Leaves the first seconds after a promotion to the backlog, and lets the shards of one incident scan together. */
     private static final long CHECK_INTERVAL_MS = 5_000;
@@ -45,8 +46,11 @@ final class LogComparison {
 
     private void compareIfNeeded() {
         LedgerBook book = context.getState().getLedgers();
-        List<Ledger> ledgers =
-                book.getAll().stream().filter(LogComparison::needsComparison).toList();
+        List<Ledger> ledgers = book.getAll().stream()
+                .filter(ledger -> needsComparison(ledger)
+                        || (!ledger.isCompared() && PayoutReturns.followsEarlierRules(book, ledger)))
+                .toList();
+        boolean concernsLedger = ledgers.stream().anyMatch(LogComparison::needsComparison);
         if (ledgers.isEmpty()) {
             return;
         }
@@ -64,8 +68,12 @@ final class LogComparison {
                         .build(),
                 receipts -> {
                     result.setReceiptCount(result.getReceiptCount() + receipts.size());
-                    result.setMismatchCount(
-                            result.getMismatchCount() + verifier.verify(receipts, ReceiptVerifier.PROVIDER_SOURCE));
+                    if (concernsLedger) {
+                        result.setMismatchCount(
+                                result.getMismatchCount() + verifier.verify(receipts, ReceiptVerifier.PROVIDER_SOURCE));
+                    } else {
+                        verifier.verifyLogPage(receipts);
+                    }
                 },
                 isComplete -> {
                     if (!isComplete) {

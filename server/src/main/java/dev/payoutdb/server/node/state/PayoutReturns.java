@@ -10,6 +10,8 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReturnedPayment;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the log's record of a return, and decides whether all the money of its receipt came back. */
 public final class PayoutReturns {
@@ -50,6 +52,20 @@ public final class PayoutReturns {
     public static boolean isKeyless(Receipt entry) {
         return entry.getIdempotencyKey().isEmpty()
                 && !entry.getReturnedReceiptId().isEmpty();
+    }
+
+    /** Returns whether {@code ledger} is the first after the rules before version 4, which dropped some returns. */
+    public static boolean followsEarlierRules(LedgerBook book, Ledger ledger) {
+        return !isOfEarlierRules(ledger)
+                && book.getAll().stream()
+                        .filter(other -> other.getEpoch() < ledger.getEpoch())
+                        .max(Comparator.comparingLong(Ledger::getEpoch))
+                        .filter(PayoutReturns::isOfEarlierRules)
+                        .isPresent();
+    }
+
+    static boolean isOfEarlierRules(@Nullable Ledger ledger) {
+        return ledger != null && ledger.getStart().getRulesVersion() < 4;
     }
 
     /** Returns whether {@code returned} echoes the payment of {@code payout}. */

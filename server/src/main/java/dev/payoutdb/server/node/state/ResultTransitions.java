@@ -110,7 +110,10 @@ final class ResultTransitions {
         boolean isOfOwnReceipt = !isOfOtherPayment
                 && (payout.getReceiptId().isEmpty() || payout.getReceiptId().equals(returned.getReturnedReceiptId()));
         if (index >= 0) {
-            boolean wasReversed = payout.getConflictingReceipts(index).getReversed();
+            // An operator may have resolved the payout after the reversal. Earlier rules left the same row without
+            // that.
+            boolean wasReversed = payout.getConflictingReceipts(index).getReversed()
+                    && !PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getVersionEpoch()));
             applyWholeReturn(returned, index, stamp);
             // The operator's resolution has identified that receipt as the payout's payment.
             isOfOwnReceipt |= !wasReversed && isResolvedByReversedReceipt(state.getPayoutView(key));

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderJsonTest {
     private static final String VALID_RECEIPT = """
@@ -36,7 +37,7 @@ class ProviderJsonTest {
         Receipt receipt = decodeBetweenValidReceipts(VALID_RECEIPT.replace(original, replacement));
         assertThat(receipt.getInvalidReason()).contains(expectedField);
         assertThat(receipt.getMayBeReturn()).isEqualTo(original.equals("\"paid\""));
-        assertThat(receipt.toBuilder().clearMayBeReturn().build())
+        assertThat(receipt.toBuilder().setMayBeReturn(true).build())
                 .isEqualTo(
                         BankProvider.createInvalidReceipt(expectedKey, expectedId, false, receipt.getInvalidReason()));
     }
@@ -110,6 +111,16 @@ class ProviderJsonTest {
     @CsvSource({"7", "null", "[[]]"})
     void returnsAnInvalidReceiptForAValueThatIsNoObject(String value) {
         assertThat(decodeBetweenValidReceipts(value).getInvalidReason()).contains("must be a JSON object");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An entry with broken JSON structure fails its whole page",
+            withExceptions = AssertionError.class)
+    void keepsTheOtherReceiptsBesideAnUnescapedQuote() {
+        String broken = VALID_RECEIPT.replace("\"A\"", "\"O\"Brien\"");
+        assertThat(decodePage("{\"data\": [%s, %s]}".formatted(broken, VALID_RECEIPT)))
+                .isInstanceOf(ReadResult.Page.class);
     }
 
     @Test

@@ -186,6 +186,32 @@ class ReturnTransitionsTest {
                 .isPresent();
     }
 
+    @Test
+    void appliesAReturnAgainThatEarlierRulesLeftOnAnUnsentResolvedPayout() {
+        TestRecords.setRulesVersion(state, 3);
+        applyRecord(state, LogRecord.newBuilder().setEpochStart(EpochStart.getDefaultInstance()));
+        applyPayout("key");
+        applyConflict(createReceipt("key", 250));
+        loseAndResolve(state, "key", PayoutState.PAID);
+        applyEntry(createReturn("key", 250));
+        assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.PAID);
+
+        for (int index = 0; index < 2; index++) {
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setEpochStart(EpochStart.newBuilder()
+                                    .setReplayPosition(state.getApplied().getPosition())
+                                    .setRulesVersion(ShardState.RULES_VERSION)));
+        }
+        applyEntry(createReturn("key", 250));
+
+        assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.DECLINED);
+        assertThat(state.getLedgers().getAll())
+                .map(ledger -> PayoutReturns.followsEarlierRules(state.getLedgers(), ledger))
+                .containsExactly(false, true, false);
+    }
+
     private void resolveAsPaidByAConflictingReceipt() {
         applyPayout("key");
         TestRecords.applyBatch(state, "key");
