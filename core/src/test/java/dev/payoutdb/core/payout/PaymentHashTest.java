@@ -1,5 +1,7 @@
 package dev.payoutdb.core.payout;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -83,5 +85,20 @@ class PaymentHashTest {
                 .isEqualTo(expected);
         assertThat(PaymentHash.isUndecidable(evidence, request.toByteString(), receipt))
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Without a payment hash or a body, only an exact echo matches", withExceptions = AssertionError.class)
+    void matchesAnUnresolvedPayoutOfFormatVersion1WithMetadata() throws TextFormat.ParseException {
+        PayoutRequest echo = TextFormat.parse(REQUEST, PayoutRequest.class);
+        PayoutEvidence evidence = PayoutEvidence.newBuilder()
+                .setRequestHash(RequestHash.compute(TextFormat.parse(REQUEST + "metadata { key: \"m\" value: \"v\" }", PayoutRequest.class).toByteString()))
+                .build();
+        Receipt receipt = Receipt.newBuilder()
+                .setRequestHash(RequestHash.compute(echo.toByteString()))
+                .setPaymentHash(PaymentHash.compute(echo))
+                .build();
+
+        assertThat(PaymentHash.matchesReceipt(evidence, ByteString.EMPTY, receipt)).isTrue();
     }
 }

@@ -96,6 +96,10 @@ public final class CredentialFile {
     /** Lists {@code tokenHashes}, which other routers have revoked, as revoked in this file too. */
     void addRevocations(List<String> tokenHashes) throws IOException {
         SecretFiles.checkPermissions(path);
+        if (Files.isSymbolicLink(path) || !Files.getAttribute(path, "unix:nlink").equals(1)) {
+            // Replacing it would cut this router off from later edits through the other name.
+            throw new IOException(path + " is a link to a file that is managed elsewhere");
+        }
         updateContent(content -> content.revokedTokenHashes()
                 .addAll(tokenHashes.stream()
                         .filter(hash -> !content.revokedTokenHashes().contains(hash))
@@ -132,6 +136,10 @@ public final class CredentialFile {
 
     /** Holds a file lock, so that a concurrent {@link #add} cannot undo a {@link #revoke}. */
     private void updateContent(Consumer<Content> change) throws IOException {
+        if (Files.isSymbolicLink(path)) {
+            new CredentialFile(path.toRealPath()).updateContent(change);
+            return;
+        }
         Path lockPath = path.resolveSibling(path.getFileName() + ".lock");
         try (FileChannel lockFile =
                 FileChannel.open(lockPath, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), OWNER_ONLY)) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.security;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,22 @@ class CredentialFileTest {
     @BeforeEach
     void createFile() {
         file = new CredentialFile(directory.resolve("credentials.json"));
+    }
+
+    @Test
+    void keepsALinkToAManagedFile() throws IOException {
+        file.add("alice", Role.CLIENT);
+        Path symbolicLink = Files.createSymbolicLink(directory.resolve("symbolic.json"), file.getPath());
+        new Authenticator(new CredentialFile(symbolicLink)).storeRevocations(List.of("00"));
+        new CredentialFile(symbolicLink).revoke("alice");
+
+        assertThat(symbolicLink).isSymbolicLink();
+        assertThat(file.read()).isEmpty();
+
+        Path hardLink = Files.createLink(directory.resolve("hard.json"), file.getPath());
+        new Authenticator(new CredentialFile(hardLink)).storeRevocations(List.of("00"));
+
+        assertThat(Files.isSameFile(hardLink, file.getPath())).isTrue();
     }
 
     @Test
