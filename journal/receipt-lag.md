@@ -27,9 +27,17 @@ The setting is a value in force, so one wrong file cannot shorten it. Its defaul
 
 With a bank that states nothing:
 
-- A power cut, and the upgrade, delay payments by 5 minutes. Cancellations and "not found" answers wait too.
+- A power cut, and the upgrade, delay payments by 5 minutes. Cancellations, "not found" answers and `pay` wait too.
 - A restore or a forced failover refuses writes for 5 minutes more.
 
 ## Not covered
 
-A new cluster does not wait. Stop an earlier system at least the lag bound before the first payroll. A lag above the bound is not detected before the send.
+A new cluster does not wait, because an empty log cannot tell an unused account from a lagging one, and every first start would pay nothing for 5 minutes. Stop an earlier system at least the lag bound before the first payroll. A lag above the bound is not detected before the send.
+
+Three related limits were examined by reasoning, and stay:
+
+| Limit | Why |
+|---|---|
+| Before old disks are detected, a lost key can go to another account | Preventing it means refusing all writes for the lag bound after every power cut. That payout is never sent, and shows a conflict. |
+| A bank that only the lost log used is never read | Nothing that survives has its address or credential. |
+| A retired bank that does not answer stops payments after a power cut | Skipping it would pay twice if the lost history used it. `status` names it, and the remedy. |

@@ -1,7 +1,5 @@
 package dev.payoutdb.core.payout;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,8 +7,10 @@ import com.google.protobuf.TextFormat;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PaymentHashTest {
     private static final String REQUEST = """
@@ -88,17 +88,22 @@ class PaymentHashTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Without a payment hash or a body, only an exact echo matches", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Without a payment hash or a body, only an exact echo matches",
+            withExceptions = AssertionError.class)
     void matchesAnUnresolvedPayoutOfFormatVersion1WithMetadata() throws TextFormat.ParseException {
         PayoutRequest echo = TextFormat.parse(REQUEST, PayoutRequest.class);
         PayoutEvidence evidence = PayoutEvidence.newBuilder()
-                .setRequestHash(RequestHash.compute(TextFormat.parse(REQUEST + "metadata { key: \"m\" value: \"v\" }", PayoutRequest.class).toByteString()))
+                .setRequestHash(RequestHash.compute(
+                        TextFormat.parse(REQUEST + "metadata { key: \"m\" value: \"v\" }", PayoutRequest.class)
+                                .toByteString()))
                 .build();
         Receipt receipt = Receipt.newBuilder()
                 .setRequestHash(RequestHash.compute(echo.toByteString()))
                 .setPaymentHash(PaymentHash.compute(echo))
                 .build();
 
-        assertThat(PaymentHash.matchesReceipt(evidence, ByteString.EMPTY, receipt)).isTrue();
+        assertThat(PaymentHash.matchesReceipt(evidence, ByteString.EMPTY, receipt))
+                .isTrue();
     }
 }

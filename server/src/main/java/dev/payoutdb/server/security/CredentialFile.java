@@ -96,7 +96,8 @@ public final class CredentialFile {
     /** Lists {@code tokenHashes}, which other routers have revoked, as revoked in this file too. */
     void addRevocations(List<String> tokenHashes) throws IOException {
         SecretFiles.checkPermissions(path);
-        if (Files.isSymbolicLink(path) || !Files.getAttribute(path, "unix:nlink").equals(1)) {
+        if (Files.isSymbolicLink(path)
+                || !Files.getAttribute(path, "unix:nlink").equals(1)) {
             // Replacing it would cut this router off from later edits through the other name.
             throw new IOException(path + " is a link to a file that is managed elsewhere");
         }

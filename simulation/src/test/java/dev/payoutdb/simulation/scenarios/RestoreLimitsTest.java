@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -110,7 +110,9 @@ class RestoreLimitsTest extends ForcedScenario {
             cluster.runFor(OBSERVATION_MS);
         });
 
-        assertThat(tryWrite(createSession(), request.toBuilder().setAccountId("other").build()))
+        assertThat(tryWrite(
+                        createSession(),
+                        request.toBuilder().setAccountId("other").build()))
                 .isNotInstanceOf(Result.Success.class);
     }
 
@@ -131,7 +133,9 @@ class RestoreLimitsTest extends ForcedScenario {
             confirmAndSignOff();
         });
 
-        assertThat(tryWrite(createSession(), request.toBuilder().setReference("Wages").build()))
+        assertThat(tryWrite(
+                        createSession(),
+                        request.toBuilder().setReference("Wages").build()))
                 .isInstanceOf(Result.Success.class);
     }
 
@@ -147,7 +151,9 @@ class RestoreLimitsTest extends ForcedScenario {
             Machine replacement = getMachine("coordinator-central");
             replacement.destroy();
             cluster.getEnsemble()
-                    .setState(replacement.getName(), new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
+                    .setState(
+                            replacement.getName(),
+                            new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
             replacement.start();
         });
         List<Packet> seals = recordPackets(packet -> packet.hasKind(MessageCase.SEAL));
