@@ -18,6 +18,9 @@ information, and each list of guesses was incomplete. `--add-rows` had no check 
 | An error value, a placeholder or a `?` | The row can only replay. |
 | An invisible character | The API refuses all of Unicode's Default_Ignorable_Code_Point. |
 
+A model that reviewed the fix found it too eager. It took `2027:1001` for the date `2027-01:1001`, and the successor of a 16-digit key for its
+original, with no way to pay them. A date must now be valid and gain only a day 1 or a year, and `--allow-similar-keys` pays what is still ambiguous.
+
 **Rejected.**
 
 - Refusing an equal wage to the same destination across runs. Next month's wage is exactly that, and a time limit would refuse a bonus run.

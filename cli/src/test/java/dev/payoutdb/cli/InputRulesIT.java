@@ -169,6 +169,7 @@ class InputRulesIT extends AbstractCommandTest {
         assertThat(runCommand(5, "pay", writePayroll("WEEK-0,weekly,9.50,USD,011000015,123,Ann\n"))
                         .errorOutput())
                 .contains("key week-0 has paid");
+        runCommand(0, "pay", writePayroll("WEEK-0,weekly,9.50,USD,011000015,123,Ann\n"), "--allow-similar-keys");
     }
 
     private void checkUnmappedKeyColumn() throws IOException {

@@ -22,7 +22,8 @@ public final class ProviderClient implements AutoCloseable {
      *
      * @param result {@code PAID} or {@code DECLINED}
      * @param invalidReason empty for a valid receipt. An invalid one has only its ID and its key, either of which may be empty.
-     * @param isReturn whether the money of an earlier receipt came back. The result is then {@code DECLINED}.
+     * @param isReturn whether the money of an earlier receipt came back. The result is then {@code DECLINED}. The fields that
+     *     a return does not echo are empty or 0.
      * @param receivedAt the provider's text, which may be empty
      * @param returnedReceiptId the receipt whose money came back, or empty
      */

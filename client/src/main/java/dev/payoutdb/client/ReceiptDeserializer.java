@@ -36,6 +36,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         String receivedAt = "";
         String returnedReceiptId = "";
         long amountMinor = 0;
+        boolean hasAmount = false;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
             switch (name) {
@@ -46,7 +47,10 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
                 case "result" -> result = readText(parser).toLowerCase(Locale.ROOT);
                 case "received_at" -> receivedAt = readText(parser);
                 case "returned_receipt_id" -> returnedReceiptId = readText(parser);
-                case "amount_minor" -> amountMinor = readLong(parser);
+                case "amount_minor" -> {
+                    hasAmount = !parser.hasToken(JsonToken.VALUE_NULL);
+                    amountMinor = readLong(parser);
+                }
                 default -> {}
             }
             parser.skipChildren();
@@ -54,6 +58,19 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         String invalidReason;
         if (receiptId.isEmpty()) {
             invalidReason = "receipt_id is missing or unreadable";
+        } else if (result.equals("returned") && !returnedReceiptId.isEmpty() && (!hasAmount || amountMinor > 0)) {
+            // A return need not echo its payout.
+            return new Receipt(
+                    receiptId,
+                    key,
+                    accountId,
+                    amountMinor,
+                    CURRENCY_CODES.contains(currency) ? currency : "",
+                    PayoutState.DECLINED,
+                    "",
+                    true,
+                    receivedAt,
+                    returnedReceiptId);
         } else if (key.isEmpty()) {
             invalidReason = "idempotency_key is missing or unreadable";
         } else if (accountId.isEmpty()) {

@@ -106,7 +106,8 @@ public final class AuditCommand extends OperatorCommand {
                 retiredProviders.add(retiredProvider);
             }
             report = runAudit(
-                    new HttpAuditSources(client, provider, retiredProviders, new ForeignReceipts(operator)),
+                    new HttpAuditSources(
+                            client, provider, retiredProviders, new ForeignReceipts(operator), new KeylessReturns()),
                     range,
                     reportFile,
                     terminal);

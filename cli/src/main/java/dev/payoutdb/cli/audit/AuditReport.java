@@ -64,7 +64,7 @@ record AuditReport(
                 }
                 records.receipts.forEach(receipt -> addRecord(addedSums, receipt));
                 if (records.bankReturn != null) {
-                    addReturn(records.bankReturn);
+                    addReturn(records.bankReturn, records.receipts);
                 }
                 records.listFindings().forEach(this::addFinding);
             }
@@ -79,10 +79,14 @@ record AuditReport(
                     .add(record.amountMinor());
         }
 
-        private synchronized void addReturn(AuditRecord bankReturn) {
+        /** A return that states no amount or currency has that of the payment. */
+        private synchronized void addReturn(AuditRecord bankReturn, List<AuditRecord> receipts) {
+            AuditRecord payment = receipts.isEmpty() ? bankReturn : receipts.getFirst();
             returnsByCurrency
-                    .computeIfAbsent(bankReturn.currency(), _ -> new Sum())
-                    .add(bankReturn.amountMinor());
+                    .computeIfAbsent(
+                            bankReturn.currency().isEmpty() ? payment.currency() : bankReturn.currency(),
+                            _ -> new Sum())
+                    .add(bankReturn.amountMinor() == 0 ? payment.amountMinor() : bankReturn.amountMinor());
         }
 
         private synchronized void addFinding(Finding finding) {

@@ -2,6 +2,7 @@ package dev.payoutdb.cli.audit;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ interface AuditSources {
 
     /** Returns the current payouts of {@code keys}, and omits the keys that are proven absent. */
     List<AuditRecord> lookUpPayouts(List<String> keys);
+
+    /** Returns a return of {@code receiptId} that has no key. With {@code isExpected}, it also searches outside the scans. */
+    default Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+        return Optional.empty();
+    }
 
     List<AuditRecord> lookUpReceipts(List<String> keys);
 }

@@ -92,13 +92,21 @@ final class Auditor {
                 // A second arrival or a return may be in another part of the log.
                 lookUpReceipts(keys, splitKeys(keys.values(), KeyRecords::hasValidRecord));
             }
+            keys.values().forEach(key -> addKeylessReturn(key, false));
             settleKeys(keys, deadlineNanos);
+            keys.values().stream().filter(KeyRecords::isReturnMissing).forEach(key -> addKeylessReturn(key, true));
             followReplacements(keys.values());
             report.addKeys(keys.values());
             progress.advance(records.size());
             return partition;
         });
         return report.build();
+    }
+
+    private void addKeylessReturn(KeyRecords key, boolean isExpected) {
+        for (AuditRecord receipt : key.receipts) {
+            sources.findKeylessReturn(receipt.receiptId(), isExpected).ifPresent(key::add);
+        }
     }
 
     private void lookUpReceipts(Map<String, KeyRecords> keys, List<List<String>> batches) {

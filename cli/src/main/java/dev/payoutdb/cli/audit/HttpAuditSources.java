@@ -21,7 +21,8 @@ record HttpAuditSources(
         PayoutdbClient client,
         ProviderClient provider,
         List<ProviderClient> retiredProviders,
-        ForeignReceipts foreignReceipts)
+        ForeignReceipts foreignReceipts,
+        KeylessReturns keylessReturns)
         implements AuditSources {
     @Override
     public boolean scansWholeLog() {
@@ -94,9 +95,21 @@ record HttpAuditSources(
 
     List<AuditRecord> convertReceipts(List<ProviderClient.Receipt> receipts) {
         return receipts.stream()
-                .filter(receipt -> !foreignReceipts.contains(receipt))
+                .filter(receipt -> !keylessReturns.addIfKeyless(receipt) && !foreignReceipts.contains(receipt))
                 .map(AuditRecord::fromReceipt)
                 .toList();
+    }
+
+    @Override
+    public Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+        if (isExpected) {
+            keylessReturns.scanLogs(listProviders());
+        }
+        return keylessReturns.findReturn(receiptId);
+    }
+
+    private List<ProviderClient> listProviders() {
+        return Stream.concat(Stream.of(provider), retiredProviders.stream()).toList();
     }
 
     @Override
@@ -108,8 +121,9 @@ record HttpAuditSources(
 
     @Override
     public List<AuditRecord> lookUpReceipts(List<String> keys) {
-        return Stream.concat(Stream.of(provider), retiredProviders.stream())
+        return listProviders().stream()
                 .flatMap(bank -> bank.lookUpReceipts(keys).stream())
+                .filter(receipt -> !keylessReturns.addIfKeyless(receipt))
                 .map(AuditRecord::fromReceipt)
                 // The scan of the log reports the invalid ones.
                 .filter(AuditRecord::isValid)

@@ -116,8 +116,7 @@ final class KeyRecords {
                 findings.add(new Finding(
                         Finding.Kind.RECEIPT_WITHOUT_PAYOUT,
                         key,
-                        "receipt %s returned %s from %s, and the log lacks that payment"
-                                .formatted(bankReturn.receiptId(), bankReturn.formatAmount(), bankReturn.accountId())));
+                        "receipt %s is the return of a payment that the log lacks".formatted(bankReturn.receiptId())));
             }
         } else if (isReceiptMissing()) {
             findings.add(new Finding(

@@ -91,6 +91,11 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range) implements A
     }
 
     @Override
+    public Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+        return all.findKeylessReturn(receiptId, isExpected);
+    }
+
+    @Override
     public List<AuditRecord> lookUpPayouts(List<String> keys) {
         return all.lookUpPayouts(keys);
     }

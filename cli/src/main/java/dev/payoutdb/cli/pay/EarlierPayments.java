@@ -58,14 +58,16 @@ final class EarlierPayments {
 
     private final @Nullable String payRun;
     private final boolean derivesKeys;
+    private final boolean allowsSimilarKeys;
 
     /** The cells of each sampled row that {@code pay} does not read, by column. */
     private final Map<Long, Map<String, String>> sampledRows = new HashMap<>();
 
     private final BitSet uncheckedRowNumbers = new BitSet();
 
-    EarlierPayments(@Nullable String payRun, boolean derivesKeys) {
-        this.payRun = payRun;
+    EarlierPayments(PayrollOptions options, boolean derivesKeys) {
+        payRun = options.payRun;
+        allowsSimilarKeys = options.allowsSimilarKeys;
         this.derivesKeys = derivesKeys;
     }
 
@@ -174,7 +176,9 @@ final class EarlierPayments {
                 newRows.add(row);
             }
         }
-        compareAlternativeKeys(client, newRows, errors);
+        if (!allowsSimilarKeys) {
+            compareAlternativeKeys(client, newRows, errors);
+        }
         Map<String, List<PayrollRow>> rowsByAccount = newRows.stream()
                 .filter(this::needsHistory)
                 .collect(Collectors.groupingBy(row -> row.request().accountId()));
@@ -255,10 +259,10 @@ final class EarlierPayments {
         if (storedKey.equals(request.idempotencyKey())) {
             return null;
         }
-        if (key.isConfusableWith(stored.key())
-                || (payRun != null
-                        && !request.idempotencyKey().startsWith(PayRunKeys.derivePrefix(payRun))
-                        && storedKey.equals(PayRunKeys.deriveKey(payRun, request.accountId(), "")))) {
+        boolean hasDerivedKey = payRun != null
+                && !request.idempotencyKey().startsWith(PayRunKeys.derivePrefix(payRun))
+                && storedKey.equals(PayRunKeys.deriveKey(payRun, request.accountId(), ""));
+        if (!allowsSimilarKeys && (hasDerivedKey || key.isConfusableWith(stored.key()))) {
             return createRepetitionRefusal(row, stored.payout());
         }
         for (Map.Entry<String, String> cell :
@@ -309,7 +313,7 @@ final class EarlierPayments {
     private static Problem createRepetitionRefusal(PayrollRow row, Payout payout) {
         return createRefusal(
                 describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
-                        + " Restore the earlier key, or remove the row. Another wage needs a key or a run ID that differs in a letter or a number.");
+                        + " Restore the earlier key, or remove the row. If it is another wage, pass --allow-similar-keys.");
     }
 
     static boolean hasFailed(Payout payout) {

@@ -35,6 +35,11 @@ import java.util.stream.Collectors;
 final class IdentifierSpelling {
     private static final int MAX_PADDED_LENGTH = 12;
     private static final int SPREADSHEET_PRECISION = 15;
+    /** A shorter number too often ends in zeros by itself, so only its truncation in the newer file counts. */
+    private static final int MIN_LONG_NUMBER_DIGITS = 18;
+
+    private static final int MIN_YEAR = 20;
+    private static final Pattern DATE_TOKEN = Pattern.compile("(19|20)?\\d\\d|\\d");
     private static final List<String> MONTHS =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
@@ -72,8 +77,10 @@ final class IdentifierSpelling {
             if (DECIMAL_NUMBER.matcher(number).matches()) {
                 BigDecimal decimal = new BigDecimal(number.replace(',', '.'));
                 canonicalForms.add(formatNumber(decimal));
-                for (RoundingMode mode : List.of(RoundingMode.DOWN, RoundingMode.HALF_UP)) {
-                    roundedForms.add(formatNumber(decimal.round(new MathContext(SPREADSHEET_PRECISION, mode))));
+                roundedForms.add(
+                        formatNumber(decimal.round(new MathContext(SPREADSHEET_PRECISION, RoundingMode.DOWN))));
+                if (decimal.precision() >= MIN_LONG_NUMBER_DIGITS) {
+                    roundedForms.add(formatNumber(decimal.round(new MathContext(SPREADSHEET_PRECISION))));
                 }
             }
         }
@@ -87,10 +94,11 @@ final class IdentifierSpelling {
         return "=" + number.stripTrailingZeros().toPlainString();
     }
 
-    /** Returns whether one identifier may be the other, after a program has rewritten it. */
+    /** Returns whether this identifier or the earlier {@code other} may be a rewritten copy of the other one. */
     boolean isConfusableWith(IdentifierSpelling other) {
         return !Collections.disjoint(canonicalForms, other.canonicalForms)
-                || !Collections.disjoint(roundedForms, other.canonicalForms)
+                || (text.length() >= MIN_LONG_NUMBER_DIGITS
+                        && !Collections.disjoint(roundedForms, other.canonicalForms))
                 || !Collections.disjoint(canonicalForms, other.roundedForms)
                 || isReformattedDate(other)
                 || (asciiForm.equals(other.asciiForm) && isTranscoded(other));
@@ -100,9 +108,14 @@ final class IdentifierSpelling {
     private boolean isReformattedDate(IdentifierSpelling other) {
         return dateParts.size() >= 2
                 && other.dateParts.size() >= 2
-                && (Multisets.containsOccurrences(dateParts, other.dateParts)
-                        || Multisets.containsOccurrences(other.dateParts, dateParts))
+                && (completesDate(dateParts, other.dateParts) || completesDate(other.dateParts, dateParts))
                 && !getDateFormat().equals(other.getDateFormat());
+    }
+
+    /** A spreadsheet completes a date with the first day of the month or with the current year. */
+    private static boolean completesDate(Multiset<Integer> complete, Multiset<Integer> partial) {
+        return Multisets.containsOccurrences(complete, partial)
+                && Multisets.difference(complete, partial).stream().allMatch(part -> part == 1 || part >= MIN_YEAR);
     }
 
     private String getDateFormat() {
@@ -175,12 +188,15 @@ final class IdentifierSpelling {
         if (date != null) {
             Collections.addAll(parts, date.getYear() % 100, date.getMonthValue(), date.getDayOfMonth());
         } else if (CsvCells.mayBeRewritten(value)
+                && !value.matches("[^ T]*:.*")
                 && !DECIMAL_NUMBER.matcher(value).matches()) {
-            for (String token : Splitter.on(' ').split(canonicalize(value))) {
-                if (token.matches("\\d{1,4}")) {
+            for (String token : Splitter.on(' ').split(canonicalize(value.replaceFirst("[ T]\\d+:.*", "")))) {
+                if (DATE_TOKEN.matcher(token).matches()) {
                     parts.add(Integer.parseInt(token) % 100);
                 } else if (token.length() >= 3 && MONTHS.contains(token.substring(0, 3))) {
                     parts.add(MONTHS.indexOf(token.substring(0, 3)) + 1);
+                } else {
+                    return HashMultiset.create();
                 }
             }
         }

@@ -19,42 +19,53 @@ final class InstructionColumn {
             "(?<![a-z])(payment|payout|payroll|payrun|wages?|salary|transaction|txn|tran|transfer|entry|row|record|line|item|batch|run|ach|bank|current|final"
                     + "|is|to|of|for|the|this|be|ok|should|flag|ind|indicator|y|n|yn|yes|(?<=yes_)no|true|false|[dmy]{1,8}|iso|utc|local|time|[^a-z_]+)(?![a-z])");
 
-    private static final Predicate<String> DATE_WORD =
-            compileWords("(\\w*(?<!up|vali|man|candi))?date|day|dt|payday|when|until|not before");
-    private static final Predicate<String> EXECUTION_WORD = compileWords(
-            "(execut(e|ion)|exec|effective|value|pay|payable|payment|payout|payroll|due|scheduled?|settle(ment)?|release|send|process(ing)?|transfer"
-                    + "|transaction|deposit|check|cheque|credit|disburse(ment)?|post(ing)?|hold|defer|delay)(date|day|dt)?|not before");
-    private static final Predicate<String> TIME_PREPOSITION = compileWords("(on|at|after)$|(scheduled?|due) for");
+    /** A format hint at the end of a header, such as "(Y/N)", and the words that only call a column a flag. */
+    private static final Pattern FLAG_HINT =
+            Pattern.compile("^(\\P{ASCII}+ )*(is )?|( (y n|yn|yes no|true false|1 0|0 1|flag|ind|indicator))+$");
+
+    private static final String PAYMENT = "(pay|payment|payout|payroll|transaction|txn|tran|transfer|entry|row|record)";
+    private static final String EXECUTION =
+            "(execut(e|ion)|exec|effective( entry)?|value|pay|payable|payment|payout|payroll|due|scheduled?|settle(ment)?|release|send|process(ing)?"
+                    + "|transfer|transaction|deposit|check|cheque|credit|disburse(ment)?|post(ing)?)";
+
+    private static final Predicate<String> EXECUTION_DATE_PHRASE = compileWords(EXECUTION + " ?(date|day|dt)|"
+            + EXECUTION + " (on|at|for|after)$|(date|day|when) (of|for|to|to be) (the )?(" + EXECUTION
+            + "|paid|sent)|date (paid|payable|due)|not before|no earlier than|(hold|defer|delay) (until|through|till)");
     private static final Predicate<String> OTHER_DATE_WORD = compileWords(
             "period|week|start(ing)?|begin|end(s|ing)?|through|thru|next|last|prior|previous|expir\\w*|valid|contract|review|renewal|anniversary"
-                    + "|retire\\w*|term(ination)?|leav(e|ing)|hire|birth\\w*|dob|probation|rate|increase|frequency|ytd|to date|per|id|number|no");
+                    + "|retire\\w*|term(ination)?|leav(e|ing)|hire|birth\\w*|dob|probation|rate|increase|frequency|to|until|from|permit|visa|licen[cs]e|id|number|no");
     private static final Predicate<String> DIRECTION_WORD =
-            compileWords("direction|debit (or )?credit|credit (or )?debit|dr ?cr|cr ?dr|cdt dbt|^(d c|c d)");
+            compileWords("direction|debit (or )?credit|credit (or )?debit|dr ?cr|cr ?dr|cdt dbt|d c|c d");
     private static final Predicate<String> TYPE_WORD = compileWords("type|kind|action|operation|instruction|status");
     private static final Predicate<String> STOP_WORD = compileWords(
-            "(on)?hold|held|(do ?not|don ?t|no) ?(pay|send|process|release)|dnp|skip(ped)?|excluded?|void(ed)?|cancel(l?ed)?|stop(ped)?|suspend(ed)?"
+            "(on|with)?hold|held|(do ?not|don ?t|no) ?(pay|send|process|release)|dnp|skip(ped)?|excluded?|void(ed)?|cancel(l?ed)?|stop(ped)?|suspend(ed)?"
                     + "|blocked|frozen|freeze|revers(al|ed?)|already paid|paid already|deleted|prenote|rejected|(un|not )(approved|authori[sz]ed)|pending approval");
+    private static final Predicate<String> HOLD_WORD =
+            compileWords("(on)?hold|(do ?not|don ?t) ?(pay|send|process|release)");
     private static final Predicate<String> RELEASE_WORD = compileWords(
             "approv(e[dr]?|al)|authori[sz](e[dr]?|ation)|released|ready|sign(ed)? ?off|(ok|cleared) (to|for) pay\\w*");
+    private static final Predicate<String> LEADING_RELEASE_WORD =
+            compilePredicate("(approved|authori[sz]ed|released) (?!(status|pay)$).+");
     private static final Predicate<String> ATTRIBUTE_WORD =
-            compileWords("by|on|at|date|time|id|number|no$|code|ref(erence)?|level|approver|authori[sz]er");
-    private static final Predicate<String> DESCRIPTIVE_WORD =
-            compileWords("hours|overtime|notes?|comments?|required|needed|name");
+            compileWords("by|on|at|date|time|id|number|code|ref(erence)?|level|name|approver|authori[sz]er");
+    private static final Predicate<String> DESCRIPTIVE_WORD = compileWords("notes?|comments?|required|needed");
     private static final Predicate<String> LABEL_NAME =
             compilePredicate(".*(name|title|department|dept|team|division|cent(er|re)|city|method)");
 
     /** These are flags only by themselves: "Paid" is one, and "Paid leave" is not. */
-    private static final Predicate<String> STOP_FLAG_NAME = compilePredicate(
-            "(pay )?(do ?not \\w+|don ?t \\w+|ignored?|block|debit|paid|sent|processed|delete|test|draft|pending)( pay| status)?");
+    private static final Predicate<String> STOP_FLAG_NAME = compilePredicate("(" + PAYMENT
+            + " )?(held|do ?not \\w+|don ?t \\w+|no pay|skip(ped)?|excluded?|ignored?|void(ed)?|cancel(l?ed)?|stop(ped)?|suspend(ed)?|block(ed)?"
+            + "|frozen|withhold|revers(al|ed?)|debit|(already )?paid|deleted?|test|draft|prenote)( " + PAYMENT
+            + "| status| reason)?");
 
-    private static final Predicate<String> RELEASE_FLAG_NAME = compilePredicate(
-            "(pay )?(pay|payable|included?|release|send|process|confirmed)( now| pay| in| in pay| status)?");
+    private static final Predicate<String> RELEASE_FLAG_NAME = compilePredicate("(ok to |ready to |should |to )?("
+            + PAYMENT + " )?(pay|included?|release|ready|send)( now| status)?|included? in " + PAYMENT + "( run)?");
 
     private static final Predicate<String> STOP_VALUE = compilePredicate(
             "\\W*((direct |ach )?(debit|revers(al|ed?))|dbit|claw ?back|charge ?back|withdrawal|prenote|void(ed)?|cancel(l?ed)?|(on[-_ ]?)?hold|held"
                     + "|stop(ped)?|skip(ped)?|excluded?|rejected|blocked|suspended|frozen|unapproved)(\\W*|\\s*[-:;,(].*)"
-                    + "|hold\\b.*|.*\\b((do[-_ ]not|don.?t|not to be)[-_ ](pay|paid|send|sent|process|release)|on[-_ ]?hold|(hold|stop) (the |this )?pay\\w*|please hold"
-                    + "|(pay|payment|payroll) (hold|held|stopped)|already paid|(pending|awaiting|needs) approval|not (yet )?approved)\\b.*");
+                    + "|(hold|skip)\\b.*|.*\\b((do[-_ ]not|don.?t|not to be)[-_ ](pay|paid|send|sent|process|release)|on[-_ ]?hold|(hold|stop(ped)?) (the |this )?pay\\w*|please hold"
+                    + "|(pay|payment|payroll) (hold|held|stopped|cancel(l?ed))|already paid|(pending|awaiting|needs) approval|not (yet )?approved)\\b.*");
     private static final Predicate<String> STOP_TYPE_VALUE = STOP_VALUE.or(
             compileWords(
                     "debit(?! card)|dbit|revers(al|ed?)|claw ?back|charge ?back|withdrawal|pre ?note|void(ed)?|cancel(l?ed)?|hold|held|stop(ped)?|skip(ped)?|rejected|blocked|suspended|frozen"));
@@ -66,8 +77,10 @@ final class InstructionColumn {
             compilePredicate("|c|cr|crdt|credit|\\+|out(bound|going)?|push");
     private static final Predicate<String> FALSE_VALUE =
             compilePredicate("|-|n|no|f|false|none|n/a|no hold|not on hold|released|0+([.,]0+)?");
-    private static final Predicate<String> MISSING_APPROVAL_VALUE =
-            STOP_VALUE.or(compilePredicate("|-|n|no|false|none|n/a|tb[acd]|pending.*|awaiting.*"));
+    private static final Predicate<String> TRUE_VALUE = STOP_VALUE.or(compilePredicate("y|yes|t|true|x|on"));
+    private static final Predicate<String> NEGATIVE_VALUE =
+            STOP_VALUE.or(compilePredicate("n|no|false|denied|declined|tb[acd]|pending.*|awaiting.*"));
+    private static final Predicate<String> MISSING_APPROVAL_VALUE = NEGATIVE_VALUE.or(compilePredicate("|-|none|n/a"));
     private static final Predicate<String> RELEASE_VALUE = compilePredicate(
             "y|yes|t|true|x|ok|pay|approved|authori[sz]ed|released?|ready( to pay)?|active|new|valid|confirmed|final|\\D?[1-9][\\d.,]*");
 
@@ -93,33 +106,39 @@ final class InstructionColumn {
         String subject =
                 NEUTRAL_WORD.matcher(name).replaceAll("").replaceAll("_+", " ").strip();
         mayBeExecutionDate = !OTHER_DATE_WORD.test(words);
-        isExecutionDate = mayBeExecutionDate
-                && (subject.equals("date")
-                        || (EXECUTION_WORD.test(words)
-                                && DATE_WORD.or(TIME_PREPOSITION).test(words)));
+        isExecutionDate = words.matches("date( [dmy]+)*") || EXECUTION_DATE_PHRASE.test(words);
         permitsPayment = isExecutionDate ? _ -> true : selectValueRule(words, subject);
     }
 
     /** {@code subject} has those {@code words} of the header that are not neutral. */
     private static Predicate<String> selectValueRule(String words, String subject) {
+        String flagName = FLAG_HINT.matcher(words).replaceAll("");
         if (DIRECTION_WORD.test(words) || subject.matches("(pay )?sign")) {
             return CREDIT_VALUE;
         }
         if (subject.matches("(pay )?(type|kind|action|operation)") || words.matches("(transaction|txn|tran) code")) {
             return STOP_TYPE_VALUE.or(DEBIT_CODE).negate();
         }
-        if (STOP_FLAG_NAME.test(subject) || (STOP_WORD.test(words) && !LABEL_NAME.test(words))) {
+        if (STOP_FLAG_NAME.test(flagName) || HOLD_WORD.test(words)) {
             return FALSE_VALUE;
+        }
+        if (STOP_WORD.test(words)) {
+            // Beside other words, as in "Cancelled shifts", the column may as well have a count or a text.
+            return TRUE_VALUE.negate();
         }
         if (subject.matches("(pay |processing )?status( code)?")
                 || (subject.equals("state") && !words.matches("(bank )?state"))) {
             return RELEASE_VALUE.or(String::isEmpty);
         }
-        if (RELEASE_FLAG_NAME.test(subject)) {
+        if (RELEASE_FLAG_NAME.test(flagName)) {
             return RELEASE_VALUE;
         }
         if (RELEASE_WORD.test(words) && !DESCRIPTIVE_WORD.test(words)) {
-            return ATTRIBUTE_WORD.test(words) ? MISSING_APPROVAL_VALUE.negate() : RELEASE_VALUE;
+            if (ATTRIBUTE_WORD.test(words)) {
+                return MISSING_APPROVAL_VALUE.negate();
+            }
+            // In "Approved expenses", the approval describes another value.
+            return LEADING_RELEASE_WORD.test(subject) ? NEGATIVE_VALUE.negate() : RELEASE_VALUE;
         }
         if (TYPE_WORD.test(words)) {
             return STOP_TYPE_VALUE.negate();

@@ -56,7 +56,7 @@ final class Payroll implements Closeable {
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
             RowParser parser = new RowParser(input, options);
             ignoredColumns = parser.getIgnoredColumns();
-            earlierPayments = new EarlierPayments(options.payRun, parser.derivesKeys());
+            earlierPayments = new EarlierPayments(options, parser.derivesKeys());
             ControlTotals controlTotals = new ControlTotals(input, options, parser.getKeyColumns());
             for (List<CsvInput.Row> chunk = readChunk(input); !chunk.isEmpty(); chunk = readChunk(input)) {
                 chunk.removeIf(controlTotals::addRow);

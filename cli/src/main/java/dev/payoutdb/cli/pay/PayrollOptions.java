@@ -40,6 +40,11 @@ final class PayrollOptions {
     boolean trustsLongNumbers;
 
     @Option(
+            names = "--allow-similar-keys",
+            description = "Pay a row although its key resembles that of an earlier payout to its account.")
+    boolean allowsSimilarKeys;
+
+    @Option(
             names = "--expect-count",
             paramLabel = "N",
             description = "Send nothing unless the file has this many payouts.")

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code audit} against a scripted router and provider. The database has the one paid payout "a". */
 class InvalidReceiptTest {
@@ -101,6 +102,17 @@ class InvalidReceiptTest {
                 .containsExactly("receipt_without_payout");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"idempotency_key\": \"a\", "})
+    void takesAReturnWithoutEchoAsAWholeOne(String keyField) throws IOException {
+        JsonNode report = runAudit(List.of(
+                VALID,
+                "{" + keyField + "\"receipt_id\": \"r2\", \"result\": \"returned\", \"returned_receipt_id\": \"r1\"}"));
+
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("100");
+        assertThat(report.findValuesAsText("kind")).containsExactly("unrecorded_receipt");
+    }
+
     @Test
     void countsTheReceiptsOfARetiredProvider() throws IOException {
         HttpServer retired = startServer(List.of(VALID));
@@ -173,13 +185,19 @@ class InvalidReceiptTest {
                         isFirstPage
                                 ? log.stream().limit(1).toList()
                                 : log.stream().skip(1).toList());
+            case "/v1/payout-lookups" -> "{\"payout\": {" + FIELDS + ", \"state\": \"paid\"}}";
             case "/v1/unexplained-receipts" ->
                 "{\"kind\": \"unknown_key\", \"idempotency_key\": \"earlier\", \"receipt_id\": \"r2\", \"accepted\": true}";
             default -> "";
         };
+        String listField = switch (path) {
+            case "/v1/receipts/lookup" -> "receipts";
+            case "/v1/payout-lookups" -> "results";
+            default -> "data";
+        };
         // In this encoding, a character outside ASCII is invalid UTF-8.
         byte[] body = "{\"other_system_key_prefixes\": [], \"next_cursor\": %s, \"%s\": [%s]}"
-                .formatted(nextCursor, path.equals("/v1/receipts/lookup") ? "receipts" : "data", items)
+                .formatted(nextCursor, listField, items)
                 .getBytes(StandardCharsets.ISO_8859_1);
         try (exchange) {
             exchange.getResponseHeaders()

@@ -3,6 +3,7 @@ package dev.payoutdb.cli.pay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.Charset;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,10 +59,24 @@ class IdentifierSpellingTest {
         "январь-w1,февраль-w1",
         "июнь-w1,июль-w1",
         "一月-w1,二月-w1",
+        "2027-01:1001,2027:1001",
+        "27-01:12,27:12",
+        "4711-12,4711-12-2",
+        "2027-12,2027-12-2",
+        "3001-2027,3001-2027-01",
+        "1000000001202709,1000000001202710",
         "jan:w1,jan:w1:bonus"
     })
     void distinguishesNextWage(String first, String second) {
         assertConfusable(first, second, false);
+    }
+
+    @Test
+    void takesOnlyTheNewerOfTwoShortNumbersForTruncated() {
+        IdentifierSpelling october = new IdentifierSpelling("1000000001202710");
+        IdentifierSpelling november = new IdentifierSpelling("1000000001202711");
+        assertThat(november.isConfusableWith(october)).isFalse();
+        assertThat(october.isConfusableWith(november)).isTrue();
     }
 
     private static void assertConfusable(String first, String second, boolean expected) {

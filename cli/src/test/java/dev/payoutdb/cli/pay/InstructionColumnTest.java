@@ -47,6 +47,13 @@ class InstructionColumnTest {
                 "Pay Date|2026-12-31 09:00|15-Feb 09:00",
                 "Pay Date|''|2027-01-01 - 2027-02-15",
                 "Pay Date|46391|46402",
+                "Next Pay Date|2027-01-08|2027-03-15",
+                "Termination Pay Date|2027-01-08|2027-03-15",
+                "Pay no earlier than|2027-01-08|2027-03-15",
+                "Withhold payment|No|Yes",
+                "Approved (Yes/No)|Yes|Denied",
+                "Transaction D/C|C|D",
+                "Notes|Leave cancelled|Payment cancelled",
                 "Zahlungsdatum|05.01.2027|15.02.2027"
             })
     void refusesOnlyCellThatStopsPayment(String header, String harmlessCell, String stoppingCell) {
@@ -72,6 +79,16 @@ class InstructionColumnTest {
                 "Account Type|Debit card",
                 "Pay Type|Hourly",
                 "State|CA",
+                "Pay Run|JAN",
+                "Pay To|Ann",
+                "Paid To|Ann",
+                "Final Pay|0.00",
+                "Sick Day Pay|120.00",
+                "Approved Expenses|0.00",
+                "Position Held|Manager",
+                "Cancelled Shifts|1",
+                "Date To|2027-01-31",
+                "Work Permit Until|2029-01-01",
                 "Shareholder|Yes",
                 "Department|Debit"
             })
