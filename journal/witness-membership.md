@@ -38,5 +38,7 @@ The registration also delayed the admission of a forced epoch's witnesses until 
 ## Costs and limits
 
 - A restarted witness counts one coordinator write later, and not while the primary reaches no coordinator quorum. A promotion with unchanged witnesses has no extra step.
-- A node whose file leads to a replaced witness needs both other witnesses for a promotion. If it becomes the primary it uses the replaced witness, and the other nodes then need both others.
+- A node whose file leads to a replaced witness needs both other witnesses for a promotion. As the primary it commits on those two, and reports `witness_not_in_use`.
+  The first version let it register the replaced process, which [blocked the next failover](bugs/old-file-evicts-a-witness.md).
+- A replaced witness that has kept its name and has restarted cannot be told from its successor with an old disk. A primary with the old address registers it, and the other nodes then need both other witnesses.
 - A replaced witness that restarts, and whose successor runs on a copy of its directory, cannot be told from an old disk. It counts only in a seal of all three.

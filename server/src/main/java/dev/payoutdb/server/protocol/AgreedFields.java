@@ -1,5 +1,6 @@
 package dev.payoutdb.server.protocol;
 
+import java.util.Set;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.ConfigurationReport;
@@ -154,6 +155,11 @@ public final class AgreedFields {
                 .splitToStream(fields.getOrDefault(NOT_PROCESSED_STATUSES, ""))
                 .map(Integer::valueOf)
                 .toList();
+    }
+
+    /** Returns the names of the witnesses that {@code fields} have for {@code group}. */
+    public static Set<String> getWitnessNames(Map<String, String> fields, String group) {
+        return WORD_SPLITTER.withKeyValueSeparator('@').split(fields.getOrDefault(WITNESS_GROUP_PREFIX + group, "")).keySet();
     }
 
     public static boolean isWitnessGroup(String field) {

@@ -42,6 +42,9 @@ final class WitnessShard {
     /** In memory only, so that every restart needs a new readmission. So does a change of this witness's member entry. */
     private boolean readmitted;
 
+    /** Whether another process took this one's entry while it ran. It is then reached only through an old topology file. */
+    private boolean replaced;
+
     /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
     private long committedPosition;
 
@@ -85,6 +88,7 @@ final class WitnessShard {
 
     private void adoptMembership(WitnessMembership membership) {
         if (Memberships.isNewer(membership, getMembership())) {
+            replaced |= readmitted && Memberships.findMember(membership, incarnation).isEmpty();
             readmitted &= hasCurrentEntry(membership);
             storage.saveMetadata(storage.getMetadata().toBuilder().setMembership(membership));
         }
@@ -149,6 +153,7 @@ final class WitnessShard {
                 .setIncarnation(incarnation)
                 .setStoreId(getStoreId())
                 .setMembership(getMembership())
+                .setReplaced(replaced)
                 .setPromise(getPromise())
                 .setReadmitted(isReadmitted())
                 .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
@@ -206,6 +211,7 @@ final class WitnessShard {
                     && hasCurrentEntry(append.getMembership())
                     && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
             output.accept(reply.setReadmitted(isReadmitted())
+                    .setReplaced(replaced)
                     .setMembershipVersion(getMembership().getVersion())
                     .setEmpty(!storage.getMetadata().getAdmittedOnce())
                     .build());
@@ -220,6 +226,8 @@ final class WitnessShard {
                 append.getForcedEpoch() > storage.getMetadata().getForcedEpoch();
         if (predatesForcedEpoch) {
             committedPosition = 0;
+            // A forced failover may return to a group that an earlier one has left.
+            replaced = false;
         }
         if (predatesForcedEpoch && storage.getMetadata().getAdmittedOnce()) {
             readmitted = false;

@@ -105,10 +105,46 @@ class WitnessReplacementTest extends Scenario {
         assertWestWaitsForCurrentFile(key);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void keepsTheReplacementInUseWhileAPrimaryHasTheOldFile(Replacement replacement) {
+        start(2);
+        replaceAndReadmit(Site.CENTRAL, replacement, List.of(firstPrimary));
+        assertWestSucceedsStalePrimary();
+    }
+
+    @SeededTest
+    void keepsTheNameInForceAlthoughTheReplacedWitnessHasRestarted(long seed) {
+        start(seed);
+        replaceAndReadmit(Site.CENTRAL, Replacement.NEW_NAME, List.of(firstPrimary));
+        restart(getWitness(Site.CENTRAL));
+        runUntil("the replaced witness serves", getWitness(Site.CENTRAL)::isServingWitness);
+        assertWestSucceedsStalePrimary();
+    }
+
+    private void assertWestSucceedsStalePrimary() {
+        awaitPromotionAfter(() -> operator.switchOver(0, firstPrimary.getName()));
+        cluster.runFor(3_000);
+        assertThat(firstPrimary.listConditionCodes()).contains("witness_not_in_use");
+        stallReplication();
+        String key = writeInEast();
+
+        awaitPromotionAfter(() -> cluster.getMachines(Site.EAST).forEach(Machine::crash));
+
+        assertThat(getNewestLedger().getKeys()).contains(key);
+        updateFiles();
+    }
+
     @SeededTest
     void sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness(long seed) {
         start(seed);
         replaceAndReadmit(Site.CENTRAL, Replacement.NEW_ADDRESS, List.of(standby));
+        // After a restart it cannot be told from the replacement with an old disk.
+        Machine replaced = getWitness(Site.CENTRAL);
+        cluster.getMachines(ProcessKind.COORDINATOR).forEach(coordinator -> network.setAddress(coordinator.getName(), replaced.getName()));
+        network.setAddress(getWitness(Site.WEST).getName(), replaced.getName());
+        restart(replaced);
+        runUntil("the replaced witness serves", replaced::isServingWitness);
         awaitPromotionAfter(() -> operator.switchOver(0, standby.getName()));
         awaitReadmission();
         long epoch = getModel().getEpoch();
@@ -120,7 +156,8 @@ class WitnessReplacementTest extends Scenario {
         cluster.runFor(TIMEOUT_MS);
 
         assertThat(getModel().getEpoch()).isEqualTo(epoch);
-        updateFiles();
+        cluster.getMachines().forEach(cluster::updateTopologyFile);
+        restart(getMachine(replaced.getName() + "-2"));
         cluster.healAll();
         readPayout(key);
     }

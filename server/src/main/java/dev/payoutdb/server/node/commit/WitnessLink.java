@@ -115,9 +115,14 @@ public final class WitnessLink {
         }
     }
 
+    /** Returns whether the process that answers is not the one that is, or is about to be, registered. */
+    boolean isExcluded() {
+        return incarnation != 0 && member.getIncarnation() != incarnation;
+    }
+
     /** Returns whether every later candidate knows that this epoch may commit on the process that answers. */
-    private boolean isRegistered() {
-        return hasReplied && registration.getMembership().getMembersList().contains(member);
+    boolean isRegistered() {
+        return hasReplied && !isExcluded() && registration.getMembership().getMembersList().contains(member);
     }
 
     public int getUsedCapacityPercent() {
@@ -242,7 +247,6 @@ public final class WitnessLink {
             readmitPosition = context.getLog().getEnd().getPosition();
             matchedPosition = 0;
         }
-        observeProcess(reply.getStoreId(), incarnation);
         reportedVersion = reply.getMembershipVersion();
         if (reply.getEmpty() && retention.awaitsBodiesFromPeers(this)) {
             readmitPosition = UNREACHABLE_POSITION;

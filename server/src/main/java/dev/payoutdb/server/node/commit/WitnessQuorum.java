@@ -2,6 +2,9 @@ package dev.payoutdb.server.node.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.server.protocol.AgreedFields;
+import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.core.proto.Severity;
 import com.google.common.primitives.Ints;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.EpochStarts;
@@ -113,12 +116,45 @@ public final class WitnessQuorum {
         for (WitnessLink link : links) {
             // The first membership must have all sealed stores, because the next seal takes any other store for empty.
             WitnessStatus status = leadership.sealedStatuses().get(link.getName());
-            if (status != null) {
+            if (status != null && mayRegister(link, status.getReplaced() || status.getReadmitted())) {
                 link.observeProcess(status.getStoreId(), status.getIncarnation());
             }
             addRefill(link);
         }
         selectBodyLink();
+    }
+
+    /**
+     * Returns whether the process that answers on {@code link} may displace that link's member. Otherwise this node's old
+     * topology file would evict a witness that the other nodes need for a seal.
+     */
+    private boolean mayRegister(WitnessLink link, boolean isReplaced) {
+        WitnessMember member = link.getMember();
+        boolean startsHistory = epochStartPosition == 1 || EpochStarts.skipsSealQuorum(leadership.epochStart());
+        if (member.getIncarnation() == 0 || (startsHistory && context.getLog().getCommittedPosition() < epochStartPosition)) {
+            return true;
+        }
+        if (isReplaced || member.getName().equals(link.getName())) {
+            return !isReplaced;
+        }
+        // Until the epoch start is applied, the values in force may be as old as the file.
+        return context.getState().getApplied().getPosition() >= epochStartPosition
+                && !AgreedFields.getWitnessNames(
+                                context.getState().getConfiguration().getRecord().getFieldsMap(),
+                                context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
+                        .contains(member.getName());
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        links.stream()
+                .filter(link -> link.isReachable() && link.isExcluded())
+                .forEach(link -> sink.add(
+                        "witness_not_in_use",
+                        Severity.WARNING,
+                        context.getName(),
+                        "It commits on two witnesses only. The process that it reaches as %s was replaced, or that name is not in force."
+                                .formatted(link.getName()),
+                        "Give this node and the witnesses the same, current topology file. To use a replaced witness again, restart it."));
     }
 
     private void addRefill(WitnessLink link) {
@@ -175,6 +211,7 @@ public final class WitnessQuorum {
 
     void start(Runnable onRoundConfirmed) {
         this.onRoundConfirmed = onRoundConfirmed;
+        scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
         scope.repeat(context.getSetting(Setting.HEARTBEAT_INTERVAL_MS), this::sendHeartbeat);
         replicateIfIdle();
     }
@@ -302,9 +339,12 @@ public final class WitnessQuorum {
                     requireNonNull(refills.get(link)).advance(reply.getLog());
                 }
                 if (reply.getResult() != WitnessAppendReply.Result.FENCED) {
+                    if (reply.getIncarnation() == link.getIncarnation() && link.isExcluded() && mayRegister(link, reply.getReplaced())) {
+                        link.observeProcess(reply.getStoreId(), reply.getIncarnation());
+                    }
                     registerMembers(reply.getMembershipVersion());
                 }
-                if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED) {
+                if (reply.getResult() == WitnessAppendReply.Result.ACCEPTED && link.isRegistered()) {
                     chunksAwaitingBodies
                             .subSet(reply.getBodiesAfterPosition(), false, reply.getMatchedPosition(), true)
                             .clear();

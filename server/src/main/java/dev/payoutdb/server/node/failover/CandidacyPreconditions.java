@@ -39,9 +39,9 @@ final class CandidacyPreconditions {
     void reportReplacedWitnesses(List<String> witnesses) {
         if (!witnesses.isEmpty()) {
             recordBlocker(
-                    "it has no seal quorum: the process that it reaches as %s has been replaced, or has the disk of one that was"
+                    "it has no seal quorum: the process that it reaches as %s is not the one that the last primary used"
                             .formatted(String.join(" and ", witnesses)),
-                    "Give this node the current topology file, and stop the replaced witness. Do not force a failover while the witnesses in use can return.");
+                    "Give this node a topology file with the name and address that the last primary had for that witness, or start the third witness. Stop no witness, and do not force a failover while those in use can return.");
         }
     }
 
