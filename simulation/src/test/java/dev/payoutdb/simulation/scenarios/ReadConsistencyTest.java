@@ -93,6 +93,8 @@ class ReadConsistencyTest extends Scenario {
         appends.remove();
         awaitPromotionAfter(standby::start);
         assertThat(getNewestLedger().getStart().getWholeThroughPosition()).isGreaterThanOrEqualTo(position);
+        // The power cut undid the delivery, which the journal had not fsynced, so the payout is in the gap.
+        assertThat(getNewestLedger().getKeys()).containsExactly(key);
 
         stall.remove();
         otherNodes.forEach(Machine::start);
