@@ -83,10 +83,17 @@ final class LoopRuntime {
 
     /** Has the host name too, because virtual machines that were cloned while running share their boot ID. */
     private static String readMachineId() {
+        String bootId = readKernelValue("random/boot_id");
+        return bootId.isEmpty() ? "" : bootId + readHostName();
+    }
+
+    static String readHostName() {
+        return readKernelValue("hostname");
+    }
+
+    private static String readKernelValue(String name) {
         try {
-            return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
-                            .toString()
-                    + Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).toString();
+            return Files.readAllLines(Path.of("/proc/sys/kernel", name)).toString();
         } catch (IOException _) {
             return "";
         }

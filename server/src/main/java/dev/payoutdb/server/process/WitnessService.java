@@ -16,7 +16,12 @@ final class WitnessService implements Service {
         runtime = LoopRuntime.create(context);
         Environment environment = runtime.getEnvironment();
         log = directory.openStore(() -> runtime.call(() -> OpenLog.open(directory, environment)));
-        witness = runtime.call(() -> new Witness(environment, log.store()));
+        String location = "%s %s %s"
+                .formatted(
+                        LoopRuntime.readHostName(),
+                        context.config().listenAddress(),
+                        context.config().advertisedAddress());
+        witness = runtime.call(() -> new Witness(environment, log.store(), location));
         runtime.start(witness::start);
     }
 

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.protocol;
 
-import java.util.Set;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.ConfigurationReport;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -159,7 +159,10 @@ public final class AgreedFields {
 
     /** Returns the names of the witnesses that {@code fields} have for {@code group}. */
     public static Set<String> getWitnessNames(Map<String, String> fields, String group) {
-        return WORD_SPLITTER.withKeyValueSeparator('@').split(fields.getOrDefault(WITNESS_GROUP_PREFIX + group, "")).keySet();
+        return WORD_SPLITTER
+                .withKeyValueSeparator('@')
+                .split(fields.getOrDefault(WITNESS_GROUP_PREFIX + group, ""))
+                .keySet();
     }
 
     public static boolean isWitnessGroup(String field) {

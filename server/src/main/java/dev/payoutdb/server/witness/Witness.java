@@ -53,7 +53,8 @@ public final class Witness {
     private final Map<Integer, WitnessShard> shards = new TreeMap<>();
     private boolean serving;
 
-    public Witness(Environment environment, LogStore store) {
+    /** {@code location} differs between a machine and another that runs on a copy of its store. */
+    public Witness(Environment environment, LogStore store, String location) {
         this.environment = environment;
         this.store = store;
         messenger = new Messenger(
@@ -69,6 +70,7 @@ public final class Witness {
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
             shards.put(shard, new WitnessShard(environment, store, capacity, shard, incarnation));
         }
+        shards.values().forEach(state -> state.identifyStore(location));
     }
 
     /** Marks an empty store as a member of a new cluster, which has committed nothing. The caller closes the store. */

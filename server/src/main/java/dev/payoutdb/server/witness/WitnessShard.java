@@ -15,6 +15,7 @@ import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessAppendReply.Result;
 import dev.payoutdb.core.proto.WitnessMembership;
+import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
@@ -23,6 +24,8 @@ import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A witness's promise and evidence for one shard. No reply leaves before what it states is fsynced. */
 final class WitnessShard {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessShard.class);
+    private static final int MAX_EARLIER_STORE_IDS = 16;
 
     private final Environment environment;
     private final LogStore store;
@@ -61,9 +65,31 @@ final class WitnessShard {
             storage.saveMetadata(storage.getMetadata().toBuilder()
                     .setHistory(getPromise().getEpoch() > 0 ? Histories.UNIDENTIFIED : Histories.EMPTY));
         }
-        if (storage.getMetadata().getStoreId() == 0) {
-            storage.saveMetadata(storage.getMetadata().toBuilder().setStoreId(incarnation));
+    }
+
+    /** Gives the store a new ID if it has none, or was last opened at another {@code location}. */
+    void identifyStore(String location) {
+        WitnessMetadata metadata = storage.getMetadata();
+        if (getStoreId() != 0 && metadata.getLocation().equals(location)) {
+            return;
         }
+        List<Long> earlierIds = new ArrayList<>(metadata.getEarlierStoreIdsList());
+        if (getStoreId() != 0) {
+            earlierIds.add(getStoreId());
+        }
+        if (earlierIds.size() > MAX_EARLIER_STORE_IDS) {
+            // The registered ID stays, however often the witness moves before a primary reaches it.
+            earlierIds.remove(
+                    getMembership().getMembersList().stream()
+                                    .anyMatch(member -> member.getStoreId() == earlierIds.getFirst())
+                            ? 1
+                            : 0);
+        }
+        storage.saveMetadata(metadata.toBuilder()
+                .setStoreId(incarnation)
+                .setLocation(location)
+                .clearEarlierStoreIds()
+                .addAllEarlierStoreIds(earlierIds));
     }
 
     History getHistory() {
@@ -88,7 +114,8 @@ final class WitnessShard {
 
     private void adoptMembership(WitnessMembership membership) {
         if (Memberships.isNewer(membership, getMembership())) {
-            replaced |= readmitted && Memberships.findMember(membership, incarnation).isEmpty();
+            replaced |= readmitted
+                    && Memberships.findMember(membership, incarnation).isEmpty();
             readmitted &= hasCurrentEntry(membership);
             storage.saveMetadata(storage.getMetadata().toBuilder().setMembership(membership));
         }
@@ -152,6 +179,7 @@ final class WitnessShard {
         return liveness.createStatus()
                 .setIncarnation(incarnation)
                 .setStoreId(getStoreId())
+                .addAllEarlierStoreIds(storage.getMetadata().getEarlierStoreIdsList())
                 .setMembership(getMembership())
                 .setReplaced(replaced)
                 .setPromise(getPromise())

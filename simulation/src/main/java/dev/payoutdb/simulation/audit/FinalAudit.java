@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.PayoutModel;
 import dev.payoutdb.simulation.runtime.Site;
@@ -128,12 +129,18 @@ public final class FinalAudit {
                         && status.getPrimaryStatus().getWitnessesList().stream()
                                 .allMatch(witness -> (witness.getReadmitted()
                                                 && witness.getReachable()
-                                                && cluster.getMachine(witness.getName())
+                                                && resolveWitness(shard, witness.getName())
                                                         .isServingWitness())
-                                        || cluster.getMachine(witness.getName()).isShutDown()),
+                                        || resolveWitness(shard, witness.getName())
+                                                .isShutDown()),
                 "witness-not-readmitted",
                 "%s",
                 status);
+    }
+
+    private Machine resolveWitness(int shard, String name) {
+        return cluster.getMachine(
+                cluster.getNetwork().resolveHost(cluster.getPrimary(shard).getName(), name));
     }
 
     private long getNowMs() {

@@ -60,6 +60,7 @@ public final class Machine {
     private ClusterRecords clusterRecords = ClusterRecords.getDefaultInstance();
     private @Nullable Topology ownTopology;
     private int diskGeneration;
+    private String location;
 
     private boolean stopping;
     private boolean damagedWhileRunning;
@@ -83,6 +84,7 @@ public final class Machine {
 
     Machine(SimulatedCluster cluster, World world, ProcessSpec spec, String processName, long maxBlockingNanos) {
         this.processName = processName;
+        location = spec.name();
         this.cluster = cluster;
         this.world = world;
         this.spec = spec;
@@ -105,6 +107,12 @@ public final class Machine {
     /** Gives this machine a topology file of its own, or the cluster's if {@code topology} is null. */
     public void setTopology(@Nullable Topology topology) {
         ownTopology = topology;
+    }
+
+    /** Makes this machine a clone of {@code original}, with its disk, its host name and its configured addresses. */
+    public void cloneMachine(Machine original) {
+        restoreDisk(original.copyDisk());
+        location = original.location;
     }
 
     Topology getTopology() {
@@ -389,7 +397,7 @@ public final class Machine {
                 node.start();
             }
             case WITNESS -> {
-                witness = new Witness(environment, openObservedJournal());
+                witness = new Witness(environment, openObservedJournal(), location);
                 stopAction = witness::prepareStop;
                 witness.start();
             }

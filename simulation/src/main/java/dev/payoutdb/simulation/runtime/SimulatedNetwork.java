@@ -43,6 +43,11 @@ public final class SimulatedNetwork {
         hosts.put(name, new Host(name, site, processName));
     }
 
+    /** Returns the host on which {@code source} reaches {@code processName}. */
+    public String resolveHost(String source, String processName) {
+        return getHost(source).resolveHost(processName);
+    }
+
     /** Makes {@code source} reach the process name of {@code destination} on that host, as a changed address does. */
     public void setAddress(String source, String destination) {
         getHost(source).hostsByProcessName.put(getHost(destination).processName, destination);

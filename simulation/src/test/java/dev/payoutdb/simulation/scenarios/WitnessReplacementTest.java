@@ -13,15 +13,19 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replaced witness keeps running, and some nodes still reach it through an old topology file. */
 class WitnessReplacementTest extends Scenario {
     enum Replacement {
         NEW_NAME,
         NEW_ADDRESS,
-        NEW_ADDRESS_WITH_COPIED_DISK
+        NEW_ADDRESS_WITH_COPIED_DISK,
+        /** Only the resolution of its host name tells the replacement from the original. */
+        CLONED_MACHINE
     }
 
     private final List<Machine> replacedWitnesses = new ArrayList<>();
@@ -141,7 +145,8 @@ class WitnessReplacementTest extends Scenario {
         replaceAndReadmit(Site.CENTRAL, Replacement.NEW_ADDRESS, List.of(standby));
         // After a restart it cannot be told from the replacement with an old disk.
         Machine replaced = getWitness(Site.CENTRAL);
-        cluster.getMachines(ProcessKind.COORDINATOR).forEach(coordinator -> network.setAddress(coordinator.getName(), replaced.getName()));
+        cluster.getMachines(ProcessKind.COORDINATOR)
+                .forEach(coordinator -> network.setAddress(coordinator.getName(), replaced.getName()));
         network.setAddress(getWitness(Site.WEST).getName(), replaced.getName());
         restart(replaced);
         runUntil("the replaced witness serves", replaced::isServingWitness);
@@ -160,6 +165,58 @@ class WitnessReplacementTest extends Scenario {
         restart(getMachine(replaced.getName() + "-2"));
         cluster.healAll();
         readPayout(key);
+    }
+
+    @Test
+    void takesNoEpochOnTheRestartedOriginalsOfTwoCopiedWitnesses() {
+        assertNoCandidacyOnRestartedOriginals(Replacement.NEW_ADDRESS_WITH_COPIED_DISK);
+    }
+
+    @SeededTest
+    void sealsWitnessesThatWereAllMovedWhileTheClusterWasDown(long seed) {
+        start(seed);
+        String key = writePayout();
+        cluster.getNodes(0).forEach(Machine::crash);
+        for (Site site : Site.values()) {
+            getWitness(site).crash();
+            replaceWitness(site, Replacement.NEW_ADDRESS_WITH_COPIED_DISK, List.of())
+                    .start();
+        }
+
+        awaitPromotionAfter(() -> cluster.getNodes(0).forEach(Machine::start));
+
+        awaitSignOff();
+        readPayout(key);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two restarted originals of cloned witnesses pass as the members, so a seal can miss commits",
+            withExceptions = AssertionError.class)
+    void takesNoEpochOnTheRestartedOriginalsOfTwoClonedMachines() {
+        assertNoCandidacyOnRestartedOriginals(Replacement.CLONED_MACHINE);
+    }
+
+    private void assertNoCandidacyOnRestartedOriginals(Replacement replacement) {
+        start(2);
+        replaceAndReadmit(Site.CENTRAL, replacement, getWestNodes());
+        replaceAndReadmit(Site.EAST, replacement, getWestNodes());
+        for (Machine original : replacedWitnesses) {
+            Stream.concat(cluster.getMachines(ProcessKind.COORDINATOR).stream(), replacedWitnesses.stream())
+                    .forEach(peer -> network.setAddress(peer.getName(), original.getName()));
+        }
+        replacedWitnesses.forEach(Scenario::restart);
+        runUntil("both serve", () -> replacedWitnesses.stream().allMatch(Machine::isServingWitness));
+        // The candidacy is only observed, so that the final audit finds the shard intact.
+        PacketFilter candidacies = network.dropPackets(
+                packet -> packet.envelope().getCoordinatorRequest().hasTakeEpoch());
+        cluster.getNodes(0).stream().filter(node -> node.getSite() == Site.EAST).forEach(Machine::crash);
+
+        cluster.runFor(TIMEOUT_MS);
+
+        cluster.getMachines().forEach(cluster::updateTopologyFile);
+        getWestNodes().forEach(Machine::crash);
+        assertThat(candidacies.getMatchCount()).isZero();
     }
 
     @SeededTest
@@ -222,6 +279,8 @@ class WitnessReplacementTest extends Scenario {
         replacedWitnesses.add(replaced);
         if (replacement == Replacement.NEW_ADDRESS_WITH_COPIED_DISK) {
             machine.restoreDisk(replaced.copyDisk());
+        } else if (replacement == Replacement.CLONED_MACHINE) {
+            machine.cloneMachine(replaced);
         }
         return machine;
     }

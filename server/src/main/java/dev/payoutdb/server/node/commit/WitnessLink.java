@@ -122,7 +122,9 @@ public final class WitnessLink {
 
     /** Returns whether every later candidate knows that this epoch may commit on the process that answers. */
     boolean isRegistered() {
-        return hasReplied && !isExcluded() && registration.getMembership().getMembersList().contains(member);
+        return hasReplied
+                && !isExcluded()
+                && registration.getMembership().getMembersList().contains(member);
     }
 
     public int getUsedCapacityPercent() {

@@ -2,9 +2,6 @@ package dev.payoutdb.server.node.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.payoutdb.server.protocol.AgreedFields;
-import dev.payoutdb.core.runtime.Conditions;
-import dev.payoutdb.core.proto.Severity;
 import com.google.common.primitives.Ints;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.EpochStarts;
@@ -12,6 +9,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.MembershipVersion;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessMember;
@@ -19,8 +17,10 @@ import dev.payoutdb.core.proto.WitnessMembership;
 import dev.payoutdb.core.proto.WitnessSpace;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.CoalescingTimer;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
@@ -131,7 +131,8 @@ public final class WitnessQuorum {
     private boolean mayRegister(WitnessLink link, boolean isReplaced) {
         WitnessMember member = link.getMember();
         boolean startsHistory = epochStartPosition == 1 || EpochStarts.skipsSealQuorum(leadership.epochStart());
-        if (member.getIncarnation() == 0 || (startsHistory && context.getLog().getCommittedPosition() < epochStartPosition)) {
+        if (member.getIncarnation() == 0
+                || (startsHistory && context.getLog().getCommittedPosition() < epochStartPosition)) {
             return true;
         }
         if (isReplaced || member.getName().equals(link.getName())) {
@@ -140,21 +141,26 @@ public final class WitnessQuorum {
         // Until the epoch start is applied, the values in force may be as old as the file.
         return context.getState().getApplied().getPosition() >= epochStartPosition
                 && !AgreedFields.getWitnessNames(
-                                context.getState().getConfiguration().getRecord().getFieldsMap(),
-                                context.resolveWitnessGroup(leadership.shardRecord().getWitnessGroup()))
+                                context.getState()
+                                        .getConfiguration()
+                                        .getRecord()
+                                        .getFieldsMap(),
+                                context.resolveWitnessGroup(
+                                        leadership.shardRecord().getWitnessGroup()))
                         .contains(member.getName());
     }
 
     private void reportConditions(Conditions.Sink sink) {
         links.stream()
                 .filter(link -> link.isReachable() && link.isExcluded())
-                .forEach(link -> sink.add(
-                        "witness_not_in_use",
-                        Severity.WARNING,
-                        context.getName(),
-                        "It commits on two witnesses only. The process that it reaches as %s was replaced, or that name is not in force."
-                                .formatted(link.getName()),
-                        "Give this node and the witnesses the same, current topology file. To use a replaced witness again, restart it."));
+                .forEach(
+                        link -> sink.add(
+                                "witness_not_in_use",
+                                Severity.WARNING,
+                                context.getName(),
+                                "It commits on two witnesses only. The process that it reaches as %s was replaced, or that name is not in force."
+                                        .formatted(link.getName()),
+                                "Give this node and the witnesses the same, current topology file. To use a replaced witness again, restart it."));
     }
 
     private void addRefill(WitnessLink link) {
@@ -339,7 +345,9 @@ public final class WitnessQuorum {
                     requireNonNull(refills.get(link)).advance(reply.getLog());
                 }
                 if (reply.getResult() != WitnessAppendReply.Result.FENCED) {
-                    if (reply.getIncarnation() == link.getIncarnation() && link.isExcluded() && mayRegister(link, reply.getReplaced())) {
+                    if (reply.getIncarnation() == link.getIncarnation()
+                            && link.isExcluded()
+                            && mayRegister(link, reply.getReplaced())) {
                         link.observeProcess(reply.getStoreId(), reply.getIncarnation());
                     }
                     registerMembers(reply.getMembershipVersion());

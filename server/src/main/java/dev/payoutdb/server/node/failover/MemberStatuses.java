@@ -58,7 +58,9 @@ final class MemberStatuses {
         // A readmitted process has not restarted since it was a member, so its successor runs on a copy of its store.
         return status.getReadmitted() || status.getReplaced()
                 ? Memberships.findMember(membership, status.getIncarnation()).isEmpty()
-                : membership.getMembersList().stream().noneMatch(member -> member.getStoreId() == status.getStoreId());
+                : membership.getMembersList().stream()
+                        .noneMatch(member -> member.getStoreId() == status.getStoreId()
+                                || status.getEarlierStoreIdsList().contains(member.getStoreId()));
     }
 
     private static boolean isUnused(WitnessStatus status) {
