@@ -17,10 +17,15 @@ import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SimulatedEnsemble;
 import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.OperatorRoutine;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of restores and forced failovers. The bank itself fails a test at a key's second arrival. */
@@ -114,6 +119,61 @@ class RestoreLimitsTest extends ForcedScenario {
                         createSession(),
                         request.toBuilder().setAccountId("other").build()))
                 .isNotInstanceOf(Result.Success.class);
+    }
+
+    /** Lets an account of {@code otherAccountShard} take a lost key of shard 0 before the old disks are detected. */
+    private void reuseLostKey(ClusterConfig config, int claimShard, int otherAccountShard) {
+        start(SEED, config.setShardCount(2));
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(TIMEOUT_MS);
+        request = clients.createRequest(0, claimShard);
+        String key = write(createSession(), request);
+        awaitReceipts(List.of(key));
+        image.restoreDisks();
+        cluster.healAll();
+        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        cluster.runFor(OBSERVATION_MS);
+        String otherAccountId = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "other" + index)
+                .filter(id -> cluster.getTopology().getShardMap().getAccountShard(id) == otherAccountShard)
+                .findFirst()
+                .orElseThrow();
+        write(createSession(), request.toBuilder().setAccountId(otherAccountId).build());
+
+        reads.remove();
+        OperatorRoutine routine = new OperatorRoutine(operator, clients);
+        routine.keepConfirmingFences();
+        routine.start();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void withholdsAReusedLostKeyOnTheShardOfItsFirstAccount(int claimShard) {
+        reuseLostKey(new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 25_000), claimShard, 0);
+
+        cluster.runFor(3 * TIMEOUT_MS);
+
+        assertThat(cluster.getModel(0).areLedgersSignedOff()).isTrue();
+        assertThat(bank.getReceipts()).hasSize(1);
+        assertThat(cluster.getPrimary(0)
+                        .getNode()
+                        .getState()
+                        .getPayout(request.getIdempotencyKey())
+                        .getConflictOpen())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The other account's shard sends before it learns of the receipt",
+            withExceptions = AssertionError.class)
+    void withholdsAReusedLostKeyOnAnotherShard() {
+        runSetUp(() -> reuseLostKey(new ClusterConfig(), 0, 1));
+
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(bank.getReceipts()).hasSize(1);
     }
 
     @Test
