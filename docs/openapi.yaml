@@ -432,7 +432,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
       responses:
         '200':
-          description: The pay run afterwards. Repeat the request until `undecided_count` is 0. It was then too late for each row that is not in `stopped_count`.
+          description: The pay run afterwards. Repeat the request until `undecided_count` is 0. It was then too late for each row that is in neither `stopped_count` nor `cancelled_earlier_count`.
           headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
         default: {$ref: '#/components/responses/Problem'}
@@ -1444,7 +1444,7 @@ components:
     PayRun:
       type: object
       required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
-                 withdrawn_count, stopped_count, undecided_count, conflict_count, missing_count, totals, owed,
+                 withdrawn_count, stopped_count, cancelled_earlier_count, undecided_count, conflict_count, missing_count, totals, owed,
                  may_omit_payouts, manifest_key_count, cancellation, cancelled, unavailable_shards]
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
@@ -1458,7 +1458,10 @@ components:
         withdrawn_count: {$ref: '#/components/schemas/Count', description: Cancelled on request or written off.}
         stopped_count:
           $ref: '#/components/schemas/Count'
-          description: The rows that a cancellation has stopped. They are unpaid for good, and not owed.
+          description: The rows that the run's cancellation has stopped. They are unpaid for good, and not owed.
+        cancelled_earlier_count:
+          $ref: '#/components/schemas/Count'
+          description: The rows that were cancelled by their key, and are not written off.
         undecided_count:
           $ref: '#/components/schemas/Count'
           description: The rows that are pending, uncertain, or cancelled and still owed.

@@ -10,6 +10,8 @@ an upgrade, the pending rows that 0.3.0 had accepted were sent despite the cance
 **Fix.** Such a payout joins a run by a log record: when it is replayed with that run, and when the run is cancelled and the key is one that it derives. Sums, lists, exports and the cancellation then cover it.
 If manifest keys still lack a payout on a cluster that has lost records, the reply has `may_omit_payouts`, and the command exits with 4 and says to repeat the file.
 
+The first version left a rebuilt reissue outside its run, which was then never fully paid. A replay now adopts the rebuilt replacements too.
+
 **Rejected.** Reading the run from the key when a payout is rebuilt would invent runs for clients whose own keys look derived. Appending to the run's pages would break their order by commit position,
 on which cursors and time ranges rely, so late members have an index of their own.
 

@@ -8,6 +8,10 @@
 
 **Fix.** The shard counts the rows that a cancellation has stopped. The reply has `stopped_count` and `undecided_count`, and the command exits with 4 and asks for a repetition while a row is undecided.
 
+**Corrections.** A second model broke the first fix in two ways. A wage that was cancelled by its key and paid by cheque counted as stopped, and could not be written off. Such rows now have a group
+of their own, and can be. And the new sweep wrote off a row that had been "too late" as a recorded decline and was then resolved as cancelled, so its worker got nothing. The sweep now closes only a row that went
+from undecided straight to cancelled, and the property test checks that no row moves from too late to stopped. `CancellationGroup` classifies a payout for the counts and for the export.
+
 **Cost.** The corrected file waits for the undecided rows.
 
 **Tests.** `PayRunOutcomeIT`, `WagePropertyTest`.

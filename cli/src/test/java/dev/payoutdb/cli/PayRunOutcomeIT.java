@@ -119,12 +119,22 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         PayRunClient run = client.openSession().openPayRun("wrong");
         submitPayout("wrong", "wrong-paid", null);
         await().atMost(TIMEOUT).until(run::getSummary, PayRun::settled);
+        runWhilePaused(() -> List.of("wrong-fraud", "wrong-cash").forEach(key -> {
+            submitPayout("wrong", key, null);
+            client.openSession().cancelPayout(key, "By key");
+        }));
+        runCommand(0, "write-off", "wrong-cash", "--reason=Cash", "--yes");
         loseAllRequests();
         List.of("wrong-lost", "wrong-cheque").forEach(key -> submitPayout("wrong", key, null));
         await().atMost(TIMEOUT).until(run::getSummary, summary -> summary.countPayouts(PayoutState.UNCERTAIN) == 2);
         String[] cancellation = {"pay-run", "cancel", "wrong", "--reason=Wrong file", "--yes"};
         assertThat(runCommand(4, cancellation).output())
-                .contains("0 payouts are cancelled. It was too late for 1.", "wrong-paid", "2 are undecided")
+                .contains(
+                        "0 payouts are cancelled. It was too late for 2.",
+                        "wrong-paid",
+                        "wrong-cash",
+                        "1 more were cancelled by their key",
+                        "2 are undecided")
                 .doesNotContain("wrong-lost");
 
         String export = directory.resolve("uncertain.csv").toString();
@@ -133,9 +143,14 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         assertThat(runCommand(4, "reissue", "--all", "--yes").output()).contains("2 precondition_failed");
         runCommand(0, "write-off", "wrong-cheque", "--reason=Cheque", "--yes");
         assertThat(runCommand(4, cancellation).output())
-                .contains("1 payouts are cancelled. It was too late for 2.", "wrong-paid", "wrong-cheque")
+                .contains("1 payouts are cancelled. It was too late for 3.", "wrong-paid", "wrong-cheque")
                 .doesNotContain("wrong-lost", "undecided");
         assertThat(run.getSummary().owed()).isEmpty();
+        runCommand(0, "pay-run", "export", "wrong", "--output", export);
+        assertThat(Files.readAllLines(Path.of(export)))
+                .filteredOn(line -> line.startsWith("\"wrong-"))
+                .extracting(line -> line.substring(line.lastIndexOf(',') + 1))
+                .containsExactly("too_late", "cancelled_earlier", "too_late", "stopped", "too_late");
     }
 
     private void assertMissingCount(PayRunClient run, long expectedCount) {

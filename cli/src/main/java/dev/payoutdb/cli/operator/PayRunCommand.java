@@ -211,7 +211,7 @@ public final class PayRunCommand {
             } else {
                 printResult(run, runClient, terminal);
             }
-            return run.countTooLate() + run.undecidedCount() == 0 && !run.mayOmitPayouts()
+            return run.countTooLate() + run.cancelledEarlierCount() + run.undecidedCount() == 0 && !run.mayOmitPayouts()
                     ? ExitCodes.OK
                     : ExitCodes.ATTENTION;
         }
@@ -225,7 +225,12 @@ public final class PayRunCommand {
                         .filter(payout -> isTooLate(payout, run))
                         .limit(Math.min(run.countTooLate(), MAX_SHOWN_COUNT))
                         .toList()));
-                terminal.printLine("payoutdb pay-run export writes every payout with its state.");
+                terminal.printLine("payoutdb pay-run export writes every payout with its cancellation_group.");
+            }
+            if (run.cancelledEarlierCount() > 0) {
+                terminal.printLine(
+                        "%s more were cancelled by their key before. Their reasons decide whether a corrected file may pay them: see the group cancelled_earlier in payoutdb pay-run export."
+                                .formatted(Text.formatCount(run.cancelledEarlierCount())));
             }
             if (run.mayOmitPayouts()) {
                 terminal.printLine(
@@ -233,7 +238,7 @@ public final class PayRunCommand {
             }
             if (run.undecidedCount() > 0) {
                 terminal.printLine(
-                        "%s are undecided: each may still be paid, or be stopped. Do not pay a corrected file yet. payoutdb pay-run list --owed shows them. Repeat this command until none is undecided."
+                        "%s are undecided: each may still be paid, or be stopped. Do not pay a corrected file yet. payoutdb pay-run list --owed shows them. Replace or write off those that are cancelled. Repeat this command until none is undecided."
                                 .formatted(Text.formatCount(run.undecidedCount())));
             }
         }

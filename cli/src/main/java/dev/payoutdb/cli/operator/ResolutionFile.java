@@ -69,12 +69,24 @@ final class ResolutionFile {
             Set.of("account_id", "holder_name", "reference", "created_at", "pay_run_id");
 
     /** The further columns of an export that describe the payout. */
-    private static final Set<String> EXPORT_COLUMNS =
-            Set.of("ledger_ids", "sources", "shard", "replaces", "replaced_by", "conflict", "owed", "write_off");
+    private static final Set<String> EXPORT_COLUMNS = Set.of(
+            "ledger_ids",
+            "sources",
+            "shard",
+            "replaces",
+            "replaced_by",
+            "conflict",
+            "owed",
+            "write_off",
+            "cancellation",
+            "cancellation_group");
 
     /** The values that an export of open payouts has in these columns. From a bank, {@code pending} is an answer. */
     private static final Map<String, Set<String>> EXPORTED_VALUES_BY_COLUMN = Map.of(
-            "state", Set.of("pending", "uncertain"), "status", Set.of("recovered", "reconstructed", "unresolved"));
+            "state",
+            Set.of("pending", "uncertain", "declined"),
+            "status",
+            Set.of("recovered", "reconstructed", "unresolved"));
 
     private static final Map<String, PayoutState> STATES_BY_ANSWER = Map.of(
             "paid",

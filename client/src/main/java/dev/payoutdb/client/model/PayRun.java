@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingCount at least this many keys of the manifest have no payout in this run
  * @param owed the payouts that are pending or uncertain, or have failed and need a replacement
  * @param cancelled whether every shard has the {@code cancellation}
- * @param stoppedCount the rows that a cancellation has stopped, which are unpaid for good and not owed
+ * @param cancelledEarlierCount the rows that were cancelled by their key, and are not written off
+ * @param stoppedCount the rows that the run's cancellation has stopped, which are unpaid for good and not owed
  * @param undecidedCount the rows that are pending, uncertain, or cancelled and still owed
  * @param mayOmitPayouts whether keys of its files may have payouts outside the run, after a restore, a forced failover or an
  *     upgrade. Submitting them again adds those to the run.
@@ -35,10 +36,11 @@ public record PayRun(
         boolean cancelled,
         long stoppedCount,
         long undecidedCount,
-        boolean mayOmitPayouts) {
-    /** Returns the number of rows that are neither stopped nor undecided. A corrected run must leave them out. */
+        boolean mayOmitPayouts,
+        long cancelledEarlierCount) {
+    /** Returns the number of rows that are not stopped, cancelled earlier or undecided. A corrected run must leave them out. */
     public long countTooLate() {
-        return Math.max(0, payoutCount - replacementCount - stoppedCount - undecidedCount);
+        return Math.max(0, payoutCount - replacementCount - stoppedCount - cancelledEarlierCount - undecidedCount);
     }
 
     public long countPayouts(PayoutState state) {

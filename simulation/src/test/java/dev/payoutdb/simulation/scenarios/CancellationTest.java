@@ -203,6 +203,25 @@ class CancellationTest extends ForcedScenario {
         operator.setOutboxPaused(0, false);
     }
 
+    @SeededTest
+    void returnsARebuiltReissueToTheRunOfItsOriginal(long seed) {
+        startWithOneRegion(seed, 1);
+        stallReplication();
+        PayoutRequest original = submitPayout(RUN);
+        awaitState(original.getIdempotencyKey(), PayoutState.PAID);
+        cluster.getBank().returnPayout(original.getIdempotencyKey(), "R02");
+        StoredPayout returned = awaitState(original.getIdempotencyKey(), PayoutState.DECLINED);
+        String reissueKey = write(createSession(), Reissues.createRequest(returned));
+        awaitReceipts(List.of(reissueKey));
+        loseEast();
+        forceFailover();
+        confirmAndSignOff();
+        assertThat(readPayout(reissueKey).getEvidence().getPayRunId()).isEmpty();
+
+        writeInRun(original);
+        assertThat(readPayout(reissueKey).getEvidence().getPayRunId()).isEqualTo(RUN);
+    }
+
     private void writeInRun(PayoutRequest request) {
         List<Result<WrittenPayout>> results =
                 awaitResult(onResults -> createSession().writePayouts(List.of(request), RUN, onResults));

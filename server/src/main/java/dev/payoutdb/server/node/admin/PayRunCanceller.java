@@ -95,7 +95,7 @@ final class PayRunCanceller {
     private void appendSweep(List<String> keys) {
         List<String> sweptKeys = keys.stream()
                 .filter(key -> PayoutRules.isProvenUnsent(state.getPayoutView(key))
-                        || PayoutRules.isCancelledAndOwed(state.getPayoutView(key)))
+                        || PayoutRules.isWrittenOffBySweep(state.getPayoutView(key)))
                 .toList();
         if (!sweptKeys.isEmpty()) {
             recordPositions.add(commitLog.append(LogRecord.newBuilder()

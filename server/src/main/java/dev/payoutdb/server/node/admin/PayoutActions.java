@@ -143,10 +143,11 @@ final class PayoutActions {
         return beginAction(
                 action,
                 action.getWriteOffIdempotencyKey(),
-                PayoutOutcomes::needsReplacement,
+                PayoutRules::permitsWriteOff,
                 payout -> action.getAttribution().equals(payout.getWrittenOffBy())
                         ? AdminResult.newBuilder()
-                        : createRefusal("Only a declined or cancelled payout that is still owed can be written off."));
+                        : createRefusal(
+                                "Only a declined or cancelled payout that is neither replaced nor written off already can be written off."));
     }
 
     private Supplier<AdminResult.Builder> beginAction(

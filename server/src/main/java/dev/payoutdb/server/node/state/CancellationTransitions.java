@@ -25,10 +25,11 @@ final class CancellationTransitions {
     void cancelPayout(String idempotencyKey, Attribution requester, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
         if (state.isCancellable(payout)) {
-            updater.update(payout, stamp, row -> markCancelled(row, requester));
+            updater.update(
+                    payout, stamp, row -> markCancelled(row.setCancelledByKey(state.usesRulesOfVersion4()), requester));
         } else if (state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy()) {
             // A replacement that was stopped automatically would be owed again after a return of its original.
-            updater.update(payout, stamp, row -> row.setCancelledBy(requester));
+            updater.update(payout, stamp, row -> row.setCancelledBy(requester).setCancelledByKey(true));
         }
     }
 
@@ -37,14 +38,25 @@ final class CancellationTransitions {
             Attribution requester = state.tables.payRuns.findCancellation(
                     state.getPayoutView(key).getEvidence());
             if (requester != null) {
-                cancelPayout(key, requester, stamp);
-                if (state.usesRulesOfVersion4() && PayoutRules.isCancelledAndOwed(state.getPayoutView(key))) {
-                    updater.update(
-                            state.getPayoutView(key),
-                            stamp,
-                            row -> row.setWrittenOffBy(requester).setWrittenOffWithPayRun(true));
-                }
+                stopWithPayRun(state.getPayoutView(key), requester, stamp);
             }
+        }
+    }
+
+    private void stopWithPayRun(StoredPayoutOrBuilder payout, Attribution requester, RecordStamp stamp) {
+        // Release 0.4.0 accepted replacements of written-off payouts. Their wages are paid, and must not count as
+        // stopped.
+        boolean followsWriteOff = state.usesRulesOfVersion4()
+                && PayoutRules.hasPredecessor(
+                        payout.getEvidence(), state::findPayoutView, StoredPayoutOrBuilder::hasWrittenOffBy);
+        if (state.isCancellable(payout)) {
+            updater.update(
+                    payout,
+                    stamp,
+                    row -> markCancelled(followsWriteOff ? row.setWrittenOffBy(requester) : row, requester));
+        } else if (state.usesRulesOfVersion4() && PayoutRules.isWrittenOffBySweep(payout)) {
+            updater.update(
+                    payout, stamp, row -> row.setWrittenOffBy(requester).setWrittenOffWithPayRun(!followsWriteOff));
         }
     }
 
@@ -71,16 +83,17 @@ final class CancellationTransitions {
                         evidence, state.getPayoutView(payout.getReplacedBy()).getEvidence());
             }
             Attribution requester = payRuns.findCancellation(evidence);
-            if (requester != null) {
-                cancelPayout(key, requester, stamp);
+            if (requester != null && PayoutRules.isProvenUnsent(payout)) {
+                stopWithPayRun(payout, requester, stamp);
             }
         }
     }
 
     void writeOffPayout(String idempotencyKey, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
-        if (PayoutOutcomes.needsReplacement(payout)
-                && (state.usesRulesOfVersion4() || !PayoutOutcomes.isDisputed(payout))) {
+        if (state.usesRulesOfVersion4()
+                ? PayoutRules.permitsWriteOff(payout)
+                : PayoutOutcomes.needsReplacement(payout) && !PayoutOutcomes.isDisputed(payout)) {
             updater.update(payout, stamp, row -> row.setWrittenOffBy(operator));
         }
     }

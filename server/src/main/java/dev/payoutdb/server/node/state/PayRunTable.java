@@ -123,6 +123,8 @@ public final class PayRunTable {
         row.setReplacedCount(row.getReplacedCount() + after.computeChange(before, PayoutSummary::isReplaced));
         row.setWithdrawnCount(row.getWithdrawnCount() + after.computeChange(before, PayoutSummary::isWithdrawn));
         row.setStoppedCount(row.getStoppedCount() + after.computeChange(before, PayoutSummary::isStopped));
+        row.setCancelledEarlierCount(
+                row.getCancelledEarlierCount() + after.computeChange(before, PayoutSummary::isCancelledEarlier));
     }
 
     private void appendEntry(PayRun run, PayoutEvidence payout, long position) {

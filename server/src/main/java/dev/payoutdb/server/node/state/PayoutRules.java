@@ -32,11 +32,23 @@ public final class PayoutRules {
         return payout.getState() == PayoutState.CANCELLED && !payout.hasResolvedBy();
     }
 
-    /** Returns whether the payout is owed, although a cancellation of its pay run would count it as cancelled. */
-    public static boolean isCancelledAndOwed(StoredPayoutOrBuilder payout) {
+    /**
+     * Returns whether a cancellation of its pay run closes the payout, because it went from undecided straight to cancelled. One
+     * that an earlier cancellation may have reported as too late is not in the corrected file, and must stay owed.
+     */
+    public static boolean isWrittenOffBySweep(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.CANCELLED
+                && payout.hasResolvedBy()
+                && !payout.getResolvedAgain()
+                && payout.getConflictingReceiptsCount() == 0
                 && PayoutOutcomes.needsReplacement(payout)
                 && !PayoutOutcomes.isDisputed(payout);
+    }
+
+    /** A payout that was cancelled on request is not owed, but only its write-off forbids a replacement. */
+    public static boolean permitsWriteOff(StoredPayoutOrBuilder payout) {
+        return PayoutOutcomes.needsReplacement(payout)
+                || (PayoutOutcomes.isWithdrawn(payout) && payout.hasCancelledBy() && !payout.hasWrittenOffBy());
     }
 
     /** Returns whether an operator may close the payout. */
@@ -110,7 +122,7 @@ public final class PayoutRules {
                 && !hasPredecessor(replacement, payoutFinder, original -> original.getState() == PayoutState.PAID);
     }
 
-    private static boolean hasPredecessor(
+    static boolean hasPredecessor(
             PayoutEvidence replacement,
             Function<String, @Nullable StoredPayoutOrBuilder> payoutFinder,
             Predicate<StoredPayoutOrBuilder> condition) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -22,7 +23,7 @@ record PayoutSummary(
         boolean needsReplacement,
         boolean isReplaced,
         boolean isWithdrawn,
-        boolean isStopped) {
+        CancellationGroup cancellationGroup) {
     static final PayoutSummary ABSENT = create(StoredPayout.getDefaultInstance());
 
     static PayoutSummary create(StoredPayoutOrBuilder payout) {
@@ -39,9 +40,15 @@ record PayoutSummary(
                 PayoutOutcomes.needsReplacement(payout),
                 !payout.getReplacedBy().isEmpty(),
                 PayoutOutcomes.isWithdrawn(payout),
-                PayoutOutcomes.isWithdrawn(payout)
-                        && !PayoutOutcomes.isDisputed(payout)
-                        && (payout.hasWrittenOffBy() ? payout.getWrittenOffWithPayRun() : payout.hasCancelledBy()));
+                CancellationGroup.classify(payout));
+    }
+
+    boolean isStopped() {
+        return cancellationGroup == CancellationGroup.STOPPED;
+    }
+
+    boolean isCancelledEarlier() {
+        return cancellationGroup == CancellationGroup.CANCELLED_EARLIER;
     }
 
     /** Returns 1 if {@code condition} became true since {@code before}, -1 if it became false, and otherwise 0. */

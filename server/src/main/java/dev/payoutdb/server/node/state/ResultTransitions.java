@@ -230,7 +230,8 @@ final class ResultTransitions {
             updateResult(
                     payout,
                     stamp,
-                    row -> row.setState(resolution.getState())
+                    row -> row.setResolvedAgain(state.usesRulesOfVersion4() && row.hasResolvedBy())
+                            .setState(resolution.getState())
                             .setResolvedState(resolution.getState())
                             .setResolvedBy(operator)
                             .setBankConfirmation(resolution.getBankConfirmation())

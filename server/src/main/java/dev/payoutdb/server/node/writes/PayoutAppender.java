@@ -7,6 +7,7 @@ import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
@@ -85,6 +86,29 @@ public final class PayoutAppender implements StateListener {
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
                 : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey());
+    }
+
+    /** Gives the replayed {@code payout} and its replacements the pay run that a first submission would, where theirs is unknown. */
+    void adoptChain(StoredPayout payout, PayoutSubmission replay) {
+        String payRunId = state.isPayRunUnknown(payout)
+                ? selectPayRun(replay)
+                : payout.getEvidence().getPayRunId();
+        if (payRunId.isEmpty()) {
+            return;
+        }
+        PayRunAdoption.Builder adoption = PayRunAdoption.newBuilder().setPayRunId(payRunId);
+        if (state.isPayRunUnknown(payout)) {
+            adoption.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey());
+        }
+        StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
+        String key = run != null && run.hasCancelledBy() ? "" : payout.getReplacedBy();
+        while (!key.isEmpty() && state.isPayRunUnknown(state.getPayoutView(key))) {
+            adoption.addIdempotencyKeys(key);
+            key = state.getPayoutView(key).getReplacedBy();
+        }
+        if (adoption.getIdempotencyKeysCount() > 0) {
+            commitLog.append(LogRecord.newBuilder().setPayRunAdoption(adoption));
+        }
     }
 
     /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */

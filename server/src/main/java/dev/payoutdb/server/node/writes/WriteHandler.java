@@ -16,7 +16,6 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
-import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutWrite;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -175,13 +174,10 @@ public final class WriteHandler {
                     RequestHash.compute(write.getBody()),
                     GapStatus.RECOVERED,
                     CLIENT_SOURCE);
-            if (!write.getPayRunId().isEmpty()
-                    && state.isPayRunUnknown(existing)
+            if ((state.isPayRunUnknown(existing) || !existing.getReplacedBy().isEmpty())
                     && isReplay(existing, write.getBody())) {
-                commitLog.append(LogRecord.newBuilder()
-                        .setPayRunAdoption(PayRunAdoption.newBuilder()
-                                .setPayRunId(write.getPayRunId())
-                                .addIdempotencyKeys(key)));
+                appender.adoptChain(
+                        existing, new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()));
             }
             return () -> compareWithExisting(key, write.getBody());
         }

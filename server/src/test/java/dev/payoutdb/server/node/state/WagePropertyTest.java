@@ -6,6 +6,7 @@ import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
@@ -145,6 +146,7 @@ class WagePropertyTest {
         private final Map<String, BankResult> bankResults = new HashMap<>();
         private final List<Runnable> delayedSteps = new ArrayList<>();
         private boolean isReissueInFlight;
+        private boolean wasTooLate;
         private boolean isPaidByCheque;
         private boolean isPaidByCorrectedRun;
         private boolean isCancelledOnRequest;
@@ -283,7 +285,7 @@ class WagePropertyTest {
 
         /** The worker gets a cheque if the write-off succeeds. */
         private void writeOffPayout(String key) {
-            if (PayoutOutcomes.needsReplacement(state.getPayout(key))) {
+            if (!isPaidByCorrectedRun && PayoutRules.permitsWriteOff(state.getPayout(key))) {
                 applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(key));
                 assertThat(state.getPayout(key).hasWrittenOffBy()).isTrue();
                 isPaidByCheque = true;
@@ -299,6 +301,12 @@ class WagePropertyTest {
                     LogRecord.newBuilder()
                             .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(keys)));
             StoredPayout last = state.getPayout(keys.getLast());
+            CancellationGroup group = CancellationGroup.classify(last);
+            // A corrected file leaves out a wage that was once too late, so that must never count as stopped later.
+            assertThat(wasTooLate && group == CancellationGroup.STOPPED)
+                    .as("seed=%d", seed)
+                    .isFalse();
+            wasTooLate |= !isReissueInFlight && group == CancellationGroup.TOO_LATE;
             if (getPayRun().getStoppedCount() > 0 && !isPaidByCorrectedRun) {
                 assertThat(PayoutOutcomes.isOwed(last)).as("seed=%d", seed).isFalse();
                 isPaidByCorrectedRun = true;

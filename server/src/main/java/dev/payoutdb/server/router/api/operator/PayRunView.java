@@ -89,6 +89,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("replaced_elsewhere_count", movedCount);
         json.writeNumberField("withdrawn_count", withdrawnCount);
         json.writeNumberField("stopped_count", stoppedCount);
+        json.writeNumberField("cancelled_earlier_count", sumCounts(StoredPayRun::getCancelledEarlierCount));
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);

@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,9 +37,32 @@ import java.util.stream.Collectors;
 final class PayoutExport {
     /** {@code resolve_as} and {@code bank_confirmation} are empty. An operator fills them in for {@code uncertain resolve}. */
     private static final String[] COLUMNS = {
-        "idempotency_key", "account_id", "amount", "currency", "status", "state", "receipt_id", "holder_name",
-        "account_number", "reference", "ledger_ids", "sources", "shard", "version", "created_at", "resolve_as",
-        "bank_confirmation", "pay_run_id", "replaces", "replaced_by", "bank_code", "conflict", "owed", "write_off"
+        "idempotency_key",
+        "account_id",
+        "amount",
+        "currency",
+        "status",
+        "state",
+        "receipt_id",
+        "holder_name",
+        "account_number",
+        "reference",
+        "ledger_ids",
+        "sources",
+        "shard",
+        "version",
+        "created_at",
+        "resolve_as",
+        "bank_confirmation",
+        "pay_run_id",
+        "replaces",
+        "replaced_by",
+        "bank_code",
+        "conflict",
+        "owed",
+        "write_off",
+        "cancellation",
+        "cancellation_group"
     };
 
     enum Format {
@@ -202,7 +227,9 @@ final class PayoutExport {
                         payout.hasBankReturn() ? payout.getBankReturn().getCode() : payout.getDeclineCode()),
                 CsvCells.quoteText(describeConflicts(payout)),
                 Boolean.toString(PayoutOutcomes.isOwed(payout)),
-                CsvCells.quoteText(payout.getWrittenOffBy().getReason())));
+                CsvCells.quoteText(payout.getWrittenOffBy().getReason()),
+                CsvCells.quoteText(payout.getCancelledBy().getReason()),
+                CancellationGroup.classify(payout).name().toLowerCase(Locale.ROOT)));
     }
 
     private static String describeConflicts(StoredPayout payout) {
