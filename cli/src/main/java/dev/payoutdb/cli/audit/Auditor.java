@@ -94,7 +94,8 @@ final class Auditor {
             }
             keys.values().forEach(key -> addKeylessReturn(key, false));
             settleKeys(keys, deadlineNanos);
-            keys.values().stream().filter(KeyRecords::isReturnMissing).forEach(key -> addKeylessReturn(key, true));
+            // A lookup may have added the returned receipt.
+            keys.values().forEach(key -> addKeylessReturn(key, key.isReturnMissing()));
             followReplacements(keys.values());
             report.addKeys(keys.values());
             progress.advance(records.size());

@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -90,6 +91,17 @@ class AuditorTest {
         sources.laterRecords.addAll(
                 List.of(createPayout("slow", 5, PayoutState.PAID), createReceipt("slow", 5, PayoutState.PAID)));
         assertThat(runAudit(Duration.ofMinutes(1)).findings()).isEmpty();
+    }
+
+    @Test
+    void findsKeylessReturnOfReceiptThatOnlyALookupShows() throws Exception {
+        sources.payouts.add(createPayout("imported", 5, PayoutState.PAID));
+        sources.laterRecords.add(createReceipt("imported", 5, PayoutState.PAID));
+        sources.keylessReturn =
+                new AuditRecord(true, "", "", 0, "", PayoutState.DECLINED, "return", false, "", true, "", false, false);
+        assertThat(runAudit(Duration.ZERO).findings())
+                .map(finding -> finding.kind() + " " + finding.idempotencyKey())
+                .containsExactly("unrecorded_receipt imported");
     }
 
     @Test
@@ -204,6 +216,12 @@ class AuditorTest {
         final List<AuditRecord> laterRecords = new ArrayList<>();
 
         boolean scansWholeLog = true;
+        AuditRecord keylessReturn;
+
+        @Override
+        public Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+            return Optional.ofNullable(keylessReturn);
+        }
 
         @Override
         public boolean scansWholeLog() {
