@@ -13,6 +13,9 @@ cluster sent them. No index finds the others, so they change when the first epoc
 
 **First attempt.** The bank's return also made it `uncertain`. `pay --wait` then waited for a result that could never come, and an operator had to resolve the payout again.
 
+**A new bug.** Under 0.4.0 an operator could repay such a wage only under an unlinked key. A model's review showed that the repair made it owed again, and `reissue` paid it twice. `reissue`
+now refuses a payout of 0.4.0 with a conflicting receipt if its account has a later, unlinked payout of that release (`refusesToReissueAReturnedWageThatAnEarlierReleaseMayHaveRepaid`).
+
 **Cost.** A reopened payout no longer shows the first resolution. The action log keeps it.
 
 **Test.** `ReturnTransitionsTest.owesAResolvedPayoutOnlyIfItsConflictingReceiptIsWhollyReturned` and `reopensAResolvedPayoutWhoseReceiptAnOperatorRecordsAsReversed`.

@@ -152,6 +152,18 @@ class BankEchoTest extends ForcedScenario {
         assertThat(readPayout(keys.get(4)).getState()).isEqualTo(PayoutState.PAID);
     }
 
+    @Test
+    void showsAKeylessReturnOnAPayoutThatIsSubmittedLater() {
+        start(SEED, new ClusterConfig().setShardCount(2));
+        PayoutRequest request = createRequest();
+        bank.addForeignReceipt(request);
+        bank.addLogEntry(createReturnWithoutEcho(request.getIdempotencyKey()).build());
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(readPayout(write(createSession(), request)).getConflictOpen())
+                .isTrue();
+    }
+
     private Receipt.Builder createReturnWithoutEcho(String key) {
         return createUnreadableResult("", "return-" + key).toBuilder()
                 .setReturnedReceiptId(requireNonNull(bank.findReceipt(key)).getReceiptId())

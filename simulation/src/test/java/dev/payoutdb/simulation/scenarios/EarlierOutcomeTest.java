@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.Packet;
 import java.util.List;
@@ -40,7 +41,7 @@ class EarlierOutcomeTest extends Scenario {
 
     @SeededTest
     void findsNoContradictionInAReviewedConflict(long seed) {
-        start(seed);
+        start(seed, new ClusterConfig().setManualSignOff(true));
         PayoutRequest request = createRequest();
         bank.setFaults(BankFaults.createLostRequests());
         String key = write(createSession(), request);

@@ -191,6 +191,9 @@ final class ProviderJson {
                 BankProvider.createInvalidReceipt(idempotencyKey, fields.receiptId, mayBeReplacement, reason)
                         .toBuilder()
                         .setMayBeReturn(!ARRIVAL_RESULTS.contains(fields.result));
+        if (receipt.getMayBeReturn()) {
+            receipt.setUnknownResult(Ascii.truncate(fields.result, MAX_CODE_LENGTH, "..."));
+        }
         if (fields.result.equals("returned")
                 && !fields.receiptId.isEmpty()
                 && !fields.returnedReceiptId.isEmpty()

@@ -219,7 +219,7 @@ final class ReceiptLogScans {
                 keylessReturns = new ArrayList<>();
                 commitLog.awaitAllApplied(
                         () -> new ReturnedPayoutSearch(context, scope, provider, returns).start(found -> {
-                            verifier.verifyLogPage(found);
+                            verifier.verifyNotice(found);
                             commitPage(page, continueScan);
                         }));
             }

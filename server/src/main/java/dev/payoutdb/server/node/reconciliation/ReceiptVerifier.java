@@ -99,7 +99,8 @@ final class ReceiptVerifier {
             }
             if (payout != null && PaymentHash.isUndecidable(payout.getEvidence(), payout.getBody(), receipt)) {
                 // The body may have been resubmitted and sent in an unknown range. Its conflict stops the payout.
-                if (PayoutRules.isConflictRecorded(payout, receipt.getReceiptId()) && forcedEpoch == 0) {
+                if (ReceiptConflicts.isRecorded(payout, ReceiptConflicts.createUndecidable(receipt))
+                        && forcedEpoch == 0) {
                     continue;
                 }
                 if (forcedEpoch != 0 && payout.getReceiptId().isEmpty()) {
@@ -119,9 +120,7 @@ final class ReceiptVerifier {
             }
             if (contradiction != null) {
                 // The bank's log keeps a receipt for ever. Only after an unknown range can it mean something new.
-                boolean isReviewed = forcedEpoch == 0
-                        && payout != null
-                        && PayoutRules.isConflictReviewed(payout, receipt.getReceiptId());
+                boolean isReviewed = forcedEpoch == 0 && payout != null && ReceiptConflicts.isReviewed(payout, receipt);
                 contradictionCount += isReviewed ? 0 : 1;
                 if (concernsLedger && !isReviewed) {
                     appendContradiction(contradiction, source);
@@ -195,7 +194,7 @@ final class ReceiptVerifier {
             if (payout != null
                     && payout.getReceiptId().isEmpty()
                     && !receipt.getLacksAmount()
-                    && !PayoutRules.isConflictRecorded(payout, receipt.getReceiptId())) {
+                    && !ReceiptConflicts.isRecorded(payout, ReceiptConflicts.createInvalid(receipt))) {
                 outcome.addConflicts(ReceiptConflicts.createInvalid(receipt));
             }
         }

@@ -6,6 +6,7 @@ import com.google.common.collect.SetMultimap;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.ReadAhead;
@@ -43,7 +44,7 @@ final class ReturnedPayoutSearch {
         endPosition = state.getApplied().getPosition();
     }
 
-    /** Gives {@code onFinished} each return whose receipt exactly one payout has, with that payout's key. */
+    /** Gives {@code onFinished} each return whose receipt exactly one key has, with that key. */
     void start(Consumer<List<Receipt>> onFinished) {
         readSlice(0, onFinished);
     }
@@ -51,7 +52,7 @@ final class ReturnedPayoutSearch {
     private void readSlice(long afterPosition, Consumer<List<Receipt>> onFinished) {
         List<IndexEntry> entries = state.scanPositions(afterPosition, endPosition, SLICE_PAYOUTS);
         if (entries.isEmpty()) {
-            onFinished.accept(returns.stream().flatMap(this::addKey).toList());
+            readFindings("", onFinished);
             return;
         }
         List<String> keys = Lists.transform(entries, IndexEntry::idempotencyKey);
@@ -61,9 +62,28 @@ final class ReturnedPayoutSearch {
         }));
     }
 
-    /** Two banks may use the same receipt ID. */
+    /** The payout of another system's receipt may be submitted later. */
+    private void readFindings(String afterKey, Consumer<List<Receipt>> onFinished) {
+        List<String> keys = state.getUnexplainedReceipts().scanKeys(afterKey, SLICE_PAYOUTS);
+        for (String key : keys) {
+            for (UnexplainedReceipt finding : state.getUnexplainedReceipts().findByKey(key)) {
+                if (finding.getKind() == UnexplainedReceipt.Kind.UNKNOWN_KEY
+                        && returnedIds.contains(finding.getReceipt().getReceiptId())) {
+                    keysByReceiptId.put(finding.getReceipt().getReceiptId(), key);
+                }
+            }
+        }
+        if (keys.size() < SLICE_PAYOUTS) {
+            onFinished.accept(returns.stream().flatMap(this::addKey).toList());
+        } else {
+            scope.schedule(1, () -> readFindings(keys.getLast(), onFinished));
+        }
+    }
+
+    /** Two banks may use the same receipt ID. The bank of a rebuilt payout is unknown. */
     private void recordMatches(StoredPayoutOrBuilder payout) {
-        if (bank.contains(ReceiptLookups.getProvider(state, payout))) {
+        if (payout.getEvidence().getForcedLedgerEpoch() != 0
+                || bank.contains(ReceiptLookups.getProvider(state, payout))) {
             Stream.concat(
                             Stream.of(payout.getReceiptId()),
                             payout.getConflictingReceiptsList().stream().map(ConflictingReceipt::getReceiptId))

@@ -79,15 +79,10 @@ public final class PayoutRules {
         return payout.getState() == PayoutState.DECLINED && !payout.hasBankReturn();
     }
 
-    /** Returns whether a conflict with {@code receiptId} would add nothing to the payout's row. */
-    public static boolean isConflictRecorded(StoredPayoutOrBuilder payout, String receiptId) {
+    /** Returns whether a conflict with {@code receiptId} added nothing to the payout's row under the rules before version 4. */
+    static boolean isConflictRecorded(StoredPayoutOrBuilder payout, String receiptId) {
         return ResultTransitions.findConflictIndex(payout, receiptId) >= 0
                 || (payout.hasBankReturn() && payout.getReceiptId().equals(receiptId));
-    }
-
-    /** Returns whether an operator has reviewed the conflict with {@code receiptId}, and no other has appeared since. */
-    public static boolean isConflictReviewed(StoredPayoutOrBuilder payout, String receiptId) {
-        return !payout.getConflictOpen() && ResultTransitions.findConflictIndex(payout, receiptId) >= 0;
     }
 
     /** Returns whether the payout is uncertain, or was uncertain when an operator closed it and still has no receipt. */

@@ -44,7 +44,7 @@ public final class ReplacementRules {
             }
             if (repeatsRequest && mayBeRepaidWithoutLink(state, member)) {
                 return Optional.of(
-                        "The payout %s is from release 0.3.0, which repaid wages without a link, and its account had a later payout. If that paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
+                        "The payout %s is from release 0.3.0 or 0.4.0, which may have repaid it without a link, and its account had a later payout. If that paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
                                 .formatted(evidence.getIdempotencyKey()));
             }
             successorKey = evidence.getIdempotencyKey();
@@ -53,21 +53,28 @@ public final class ReplacementRules {
         return Optional.empty();
     }
 
-    /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. */
+    /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. Release 0.4.0 left some returned payouts paid, with a conflicting receipt. */
     private static boolean mayBeRepaidWithoutLink(ShardState state, StoredPayoutOrBuilder payout) {
-        if (!state.ledgers.isOfFormatVersion1(payout)) {
+        boolean isOfFormatVersion1 = state.ledgers.isOfFormatVersion1(payout);
+        if (!isOfFormatVersion1 && !(payout.getConflictingReceiptsCount() > 0 && isOfEarlierRules(state, payout))) {
             return false;
         }
         String key = requireNonNull(state.findAccount(payout.getEvidence().getAccountId()))
                 .getNewestKey();
         while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
             StoredPayoutOrBuilder later = state.getPayoutView(key);
-            if (state.ledgers.isOfFormatVersion1(later)
+            if ((isOfFormatVersion1 && payout.getConflictingReceiptsCount() == 0
+                            ? state.ledgers.isOfFormatVersion1(later)
+                            : isOfEarlierRules(state, later))
                     && later.getEvidence().getReplaces().isEmpty()) {
                 return true;
             }
             key = later.getPreviousKey();
         }
         return false;
+    }
+
+    private static boolean isOfEarlierRules(ShardState state, StoredPayoutOrBuilder payout) {
+        return PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictSettlement;
@@ -53,9 +54,15 @@ final class ResultTransitions {
         });
     }
 
-    void applyConflict(ConflictingReceipt conflict, RecordStamp stamp) {
+    void applyConflict(ConflictingReceipt received, RecordStamp stamp) {
+        boolean comparesResults = state.usesRulesOfVersion4();
+        ConflictingReceipt conflict = comparesResults
+                ? received
+                : received.toBuilder().clearInvalidResult().build();
         StoredPayoutOrBuilder payout = state.getPayoutView(conflict.getIdempotencyKey());
-        int index = findConflictIndex(payout, conflict.getReceiptId());
+        int index = comparesResults
+                ? ReceiptConflicts.findEntryIndex(payout, conflict)
+                : findConflictIndex(payout, conflict.getReceiptId());
         if (index >= 0
                 && payout.getConflictingReceipts(index).getCurrency().isEmpty()
                 && !conflict.getCurrency().isEmpty()) {
@@ -65,7 +72,9 @@ final class ResultTransitions {
                     .setCurrency(conflict.getCurrency());
             updater.update(payout, stamp, row -> row.setConflictingReceipts(index, completed));
         }
-        if (PayoutRules.isConflictRecorded(payout, conflict.getReceiptId())) {
+        if (comparesResults
+                ? ReceiptConflicts.isRecorded(payout, conflict)
+                : PayoutRules.isConflictRecorded(payout, conflict.getReceiptId())) {
             return;
         }
         boolean isFull = payout.getConflictingReceiptsCount() >= MAX_CONFLICTING_RECEIPTS;
@@ -95,7 +104,12 @@ final class ResultTransitions {
             applyWholeReturn(returned, findConflictIndex(payout, returned.getReturnedReceiptId()), stamp);
             return;
         }
-        int index = findConflictIndex(payout, returned.getReturnedReceiptId());
+        int payingIndex = Iterables.indexOf(
+                payout.getConflictingReceiptsList(),
+                conflict -> conflict.getReceiptId().equals(returned.getReturnedReceiptId())
+                        && !conflict.getDeclined()
+                        && !conflict.getCurrency().isEmpty());
+        int index = payingIndex >= 0 ? payingIndex : findConflictIndex(payout, returned.getReturnedReceiptId());
         // A conflict without an amount, or with the payout's own receipt ID, stands for a receipt that could not be
         // read.
         boolean isOfOtherPayment = index >= 0
@@ -114,7 +128,15 @@ final class ResultTransitions {
             // that.
             boolean wasReversed = payout.getConflictingReceipts(index).getReversed()
                     && !PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getVersionEpoch()));
-            applyWholeReturn(returned, index, stamp);
+            for (int other = 0; other < payout.getConflictingReceiptsCount(); other++) {
+                // The unreadable results under the same ID concern the same money.
+                ConflictingReceipt conflict = payout.getConflictingReceipts(other);
+                if (other == index
+                        || (conflict.getReceiptId().equals(returned.getReturnedReceiptId())
+                                && conflict.getCurrency().isEmpty())) {
+                    applyWholeReturn(returned, other, stamp);
+                }
+            }
             // The operator's resolution has identified that receipt as the payout's payment.
             isOfOwnReceipt |= !wasReversed && isResolvedByReversedReceipt(state.getPayoutView(key));
         }

@@ -74,6 +74,7 @@ public final class UnexplainedReceipts {
                 && (header.getRulesVersion() < 4
                         || (first.getDeclined() == second.getDeclined()
                                 && first.getMayBeReturn() == second.getMayBeReturn()
+                                && first.getUnknownResult().equals(second.getUnknownResult())
                                 && first.getReturnedReceiptId().equals(second.getReturnedReceiptId())));
     }
 
@@ -83,6 +84,11 @@ public final class UnexplainedReceipts {
                 .flatMap(indexEntry -> readRow(indexEntry.getValue()).getEntriesList().stream()
                         .filter(entry -> entry.getSequence() == indexEntry.getKey()))
                 .toList();
+    }
+
+    /** Returns the next keys that have findings, and fewer than {@code limit} only at the end. */
+    public List<String> scanKeys(String afterKey, int limit) {
+        return rows.scanKeys("", afterKey, limit);
     }
 
     /** Counts the findings that no operator has accepted. */

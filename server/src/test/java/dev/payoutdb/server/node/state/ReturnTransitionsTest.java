@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Collections2;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -118,15 +120,7 @@ class ReturnTransitionsTest {
     void reopensAResolvedPayoutWhoseReceiptAnOperatorRecordsAsReversed() {
         resolveAsPaidByAConflictingReceipt();
 
-        applyRecord(
-                state,
-                LogRecord.newBuilder()
-                        .setOperatorAction(OperatorAction.newBuilder()
-                                .setSettleConflict(ConflictSettlement.newBuilder()
-                                        .setIdempotencyKey("key")
-                                        .setExpectedVersion(
-                                                state.getPayout("key").getVersion())
-                                        .setReceiptsReversed(true))));
+        settleConflict(true);
 
         assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.UNCERTAIN);
     }
@@ -210,6 +204,73 @@ class ReturnTransitionsTest {
         assertThat(state.getLedgers().getAll())
                 .map(ledger -> PayoutReturns.followsEarlierRules(state.getLedgers(), ledger))
                 .containsExactly(false, true, false);
+    }
+
+    @Test
+    void opensAConflictOnceForEachResultUnderAReviewedReceiptId() {
+        applyPayout("key");
+        Receipt invalid = BankProvider.createInvalidReceipt("key", "receipt", false, "result is unknown");
+        List<Receipt> entries = List.of(
+                createReceipt("key", 250).toBuilder().setDeclined(true).build(),
+                createReceipt("key", 250),
+                createReceipt("key", 300),
+                invalid.toBuilder().setUnknownResult("under_review").build(),
+                invalid.toBuilder().setUnknownResult("reversed").build());
+        for (int index = 0; index < entries.size(); index++) {
+            applyConflict(entries.get(index));
+            assertThat(state.getPayout("key").getConflictOpen()).isTrue();
+            settleConflict(false);
+
+            entries.subList(0, index + 1).forEach(this::applyConflict);
+            assertThat(state.getPayout("key").getConflictOpen()).isFalse();
+        }
+    }
+
+    @Test
+    void refusesToReissueAReturnedWageThatAnEarlierReleaseMayHaveRepaid() {
+        TestRecords.setRulesVersion(state, 3);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setEpochStart(EpochStart.newBuilder()
+                                .setHistory(History.newBuilder().setId(7))));
+        resolveAsPaidByAConflictingReceipt();
+        applyEntry(createReturn("key", 250));
+        applyPayout("repayment");
+
+        TestRecords.setRulesVersion(state, ShardState.RULES_VERSION);
+        applyEntry(createReturn("key", 250));
+
+        StoredPayout returned = state.getPayout("key");
+        assertThat(returned.getState()).isEqualTo(PayoutState.DECLINED);
+        assertThat(ReplacementRules.findRefusal(state, returned, Reissues.deriveKey("key")))
+                .isPresent();
+        assertThat(ReplacementRules.findRefusal(state, returned, "reviewed")).isEmpty();
+    }
+
+    @Test
+    void reversesEveryResultUnderTheReturnedReceiptId() {
+        applyPayout("key");
+        applyConflict(BankProvider.createInvalidReceipt("key", "receipt", false, "result is unknown"));
+        applyConflict(createReceipt("key", 250));
+        loseAndResolve(state, "key", PayoutState.PAID);
+
+        applyEntry(createReturn("key", 250));
+
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
+                .isEmpty();
+    }
+
+    private void settleConflict(boolean receiptsReversed) {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOperatorAction(OperatorAction.newBuilder()
+                                .setSettleConflict(ConflictSettlement.newBuilder()
+                                        .setIdempotencyKey("key")
+                                        .setExpectedVersion(
+                                                state.getPayout("key").getVersion())
+                                        .setReceiptsReversed(receiptsReversed))));
     }
 
     private void resolveAsPaidByAConflictingReceipt() {
