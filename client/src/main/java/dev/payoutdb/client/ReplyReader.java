@@ -8,6 +8,9 @@ import dev.payoutdb.client.model.Problem;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * come from a load balancer, a cache or a wrong URL, and leaves the outcome unknown whatever its status.
  */
 final class ReplyReader {
+    private static final long MAX_RETRY_AFTER_SECONDS = 999_999;
     private static final JavaType PROBLEM_TYPE = ApiJson.createType(Problem.class);
 
     private ReplyReader() {}
@@ -73,8 +77,22 @@ final class ReplyReader {
     private static Duration readRetryAfter(HttpResponse<?> response) {
         return response.headers()
                 .firstValue("Retry-After")
-                .filter(value -> value.matches("\\d{1,6}"))
-                .map(value -> Duration.ofSeconds(Long.parseLong(value)))
+                .map(ReplyReader::parseRetryAfter)
                 .orElse(Duration.ZERO);
+    }
+
+    /** Parses seconds or an HTTP date. Any other {@code value} is no delay. */
+    static Duration parseRetryAfter(String value) {
+        if (value.matches("\\d{1,6}")) {
+            return Duration.ofSeconds(Long.parseLong(value));
+        }
+        try {
+            long seconds = Duration.between(
+                            Instant.now(), DateTimeFormatter.RFC_1123_DATE_TIME.parse(value, Instant::from))
+                    .toSeconds();
+            return Duration.ofSeconds(Math.max(0, Math.min(seconds, MAX_RETRY_AFTER_SECONDS)));
+        } catch (DateTimeParseException error) {
+            return Duration.ZERO;
+        }
     }
 }

@@ -32,6 +32,10 @@ final class RouterSelector {
         @Nullable
         Long writeRefusedAtNanos;
 
+        /** The end of the delay that a proxy at this URL has asked for. */
+        @Nullable
+        Long delayedUntilNanos;
+
         boolean isProbing;
 
         RouterState(int index) {
@@ -49,6 +53,10 @@ final class RouterSelector {
             } else {
                 writeRefusedAtNanos = timeNanos;
             }
+        }
+
+        long getDelayNanos(long nowNanos) {
+            return delayedUntilNanos == null ? 0 : Math.max(0, delayedUntilNanos - nowNanos);
         }
 
         long getFailureAgeNanos(boolean isRead, long nowNanos) {
@@ -72,6 +80,7 @@ final class RouterSelector {
         long nowNanos = nanoClock.getAsLong();
         for (RouterState router : routers) {
             if (router.unansweredAtNanos == null
+                    && router.getDelayNanos(nowNanos) == 0
                     && !latencies.isSlow(router.index)
                     && router.getFailureAgeNanos(isRead, nowNanos) > REFUSAL_EXPIRY_NANOS) {
                 if (router.getRefusalTime(isRead) != null) {
@@ -81,7 +90,8 @@ final class RouterSelector {
             }
         }
         return routers.stream()
-                .max(Comparator.<RouterState, Boolean>comparing(router -> router.unansweredAtNanos == null)
+                .max(Comparator.<RouterState>comparingLong(router -> -router.getDelayNanos(nowNanos))
+                        .thenComparing(router -> router.unansweredAtNanos == null)
                         .thenComparingLong(router -> router.getFailureAgeNanos(isRead, nowNanos)))
                 .orElseThrow()
                 .index;
@@ -91,6 +101,16 @@ final class RouterSelector {
         RouterState router = routers.get(index);
         router.unansweredAtNanos = null;
         router.setRefusalTime(isRead, isRefusal ? nanoClock.getAsLong() : null);
+    }
+
+    /** Avoids the URL at {@code index} for {@code delay}, and returns the time until any URL may be tried. */
+    synchronized Duration recordDelay(int index, Duration delay) {
+        long nowNanos = nanoClock.getAsLong();
+        routers.get(index).delayedUntilNanos = nowNanos + delay.toNanos();
+        return Duration.ofNanos(routers.stream()
+                .mapToLong(router -> router.getDelayNanos(nowNanos))
+                .min()
+                .orElseThrow());
     }
 
     synchronized void recordMissingAnswer(int index) {

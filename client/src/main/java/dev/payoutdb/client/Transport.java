@@ -209,6 +209,10 @@ final class Transport implements AutoCloseable {
         } else {
             selector.recordAnswer(index, isRead, problem.isTransient());
         }
+        if (problem != null && problem.code().equals("invalid_reply")) {
+            // A router's delay is about the cluster, and a proxy's only about its own URL.
+            return new Reply<>(null, problem, selector.recordDelay(index, reply.retryAfter()));
+        }
         return reply;
     }
 

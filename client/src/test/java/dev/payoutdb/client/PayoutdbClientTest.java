@@ -16,6 +16,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -218,6 +221,27 @@ class PayoutdbClientTest {
         replies.add(new Reply(429, "Slow down", "", false));
         submitExpectingFailure();
         assertThat(bodies).hasSize(1);
+    }
+
+    @Test
+    void triesAnotherUrlAtOnceAfterAProxysRetryAfter() {
+        retryAfterSeconds = 120;
+        replies.addAll(List.of(new Reply(503, "No backend", "", false), createBatchReply(formatPayout("first"))));
+        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        try (PayoutdbClient client =
+                new PayoutdbClient(new ClientOptions(List.of(url.resolve("/east"), url.resolve("/west")), "secret"))) {
+            assertThat(client.openSession().submitPayouts(List.of(createRequest("first"))))
+                    .allMatch(result -> result.payout() != null);
+        }
+    }
+
+    @Test
+    void readsRetryAfterAsADate() {
+        String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                ZonedDateTime.now(ZoneOffset.UTC).plusHours(1));
+        assertThat(ReplyReader.parseRetryAfter(date)).isBetween(Duration.ofMinutes(30), Duration.ofHours(1));
+        assertThat(ReplyReader.parseRetryAfter("Sun, 06 Nov 1994 08:49:37 GMT")).isZero();
+        assertThat(ReplyReader.parseRetryAfter("soon")).isZero();
     }
 
     @Test
