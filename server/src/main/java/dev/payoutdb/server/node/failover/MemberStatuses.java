@@ -56,7 +56,7 @@ final class MemberStatuses {
             return false;
         }
         // A readmitted process has not restarted since it was a member, so its successor runs on a copy of its store.
-        return status.getReadmitted() || status.getReplaced()
+        return (status.getReadmitted() || status.getReplaced())
                 ? Memberships.findMember(membership, status.getIncarnation()).isEmpty()
                 : membership.getMembersList().stream()
                         .noneMatch(member -> member.getStoreId() == status.getStoreId()
