@@ -14,6 +14,8 @@ says. Until then the site does not count as lost, which is the safe state, and `
 **Rejected.** Three copies of each withdrawal would refuse one until the lost site's own coordinator is back. Further copies in the routers' memory do
 not survive the power cut that typically precedes an old disk.
 
+The first version also required both holders for a site that was never declared lost, where no declaration can return. `IncidentIT` showed that.
+
 **Cost.** While a coordinator outside the site is down, a withdrawal takes effect but is answered with an error, and a restart of the other suspends a declaration until
 it is repeated. A declaration that first reaches the site's own coordinator takes 750 ms longer.
 

@@ -110,10 +110,12 @@ public final class RecordReplica implements Network.Receiver {
 
     /**
      * Runs {@code callback} once all that this copy has now is stored by another coordinator, or for a withdrawal by both holders
-     * of its site. Only the newest callbacks are kept.
+     * of a site that was ever lost. Only the newest callbacks are kept.
      */
     public void awaitCopies(DeclareSite declaration, Runnable callback) {
-        BooleanSupplier isCopied = () -> declaration.getLost()
+        boolean wasNeverLost = declaration.getEarlierCount() + 1 < MAX_SITE_HISTORY_LENGTH
+                && declaration.getEarlierList().stream().noneMatch(DeclareSite::getLost);
+        BooleanSupplier isCopied = () -> declaration.getLost() || wasNeverLost
                 ? !copyHolders.isEmpty() || listPeers().isEmpty()
                 : copyHolders.containsAll(confirmations.listOtherHolders(declaration.getSite()));
         if (isCopied.getAsBoolean()) {
