@@ -115,8 +115,8 @@ public final class RecordReplica implements Network.Receiver {
     public void awaitCopies(DeclareSite declaration, Runnable callback) {
         boolean wasNeverLost = declaration.getEarlierCount() + 1 < MAX_SITE_HISTORY_LENGTH
                 && declaration.getEarlierList().stream().noneMatch(DeclareSite::getLost);
-        BooleanSupplier isCopied = () -> declaration.getLost() || wasNeverLost
-                ? !copyHolders.isEmpty() || listPeers().isEmpty()
+        BooleanSupplier isCopied = () -> (declaration.getLost() || wasNeverLost)
+                ? (!copyHolders.isEmpty() || listPeers().isEmpty())
                 : copyHolders.containsAll(confirmations.listOtherHolders(declaration.getSite()));
         if (isCopied.getAsBoolean()) {
             callback.run();
