@@ -12,8 +12,11 @@ slow down just after the check. So the time that a node waits for its epoch also
 
 My first test slowed the disks 1.3 s after the cluster's start, and the switchover still began: a quorum write of the start counted as recent. That is the race that the second part covers.
 
+The check first applied to every switchover. A model that reviewed the fix sent SIGTERM to a primary while fsyncs took 2.5 s: every follower refused, and the failover stopped writes for 18 s.
+It now applies only to a return and to an operator's request, where the primary can go on.
+
 **Rejected.** A long fixed timeout. A candidate that has merely lost its coordinators would neither replicate nor serve reads for that long.
 
-**Cost.** A switchover starts one quorum write later. Writes go on meanwhile.
+**Cost.** Such a switchover starts one quorum write later. Writes go on meanwhile.
 
 **Test.** `SlowCoordinatorTest`.

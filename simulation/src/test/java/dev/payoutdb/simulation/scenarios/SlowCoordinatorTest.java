@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.PromotionCause;
 import java.util.List;
 
 /** The coordinators answer local reads at once, and take longer for a write than a candidacy's first timeout. */
@@ -19,6 +20,17 @@ class SlowCoordinatorTest extends Scenario {
         assertNoPromotion();
         assertThat(cluster.getPrimary(0)).isSameAs(firstPrimary);
         awaitReceipts(List.of(writePayout()));
+    }
+
+    @SeededTest
+    void handsOverTheRoleOfAStoppingPrimary(long seed) {
+        start(seed);
+        cluster.getEnsemble().setWriteDelayMs(2_500);
+        cluster.runFor(WRITE_DELAY_MS);
+
+        awaitPromotionAfter(() -> firstPrimary.stopInOrder(() -> {}));
+
+        assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.SWITCHOVER);
     }
 
     @SeededTest

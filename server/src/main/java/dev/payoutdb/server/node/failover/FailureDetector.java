@@ -153,13 +153,15 @@ public final class FailureDetector {
     }
 
     /** Keeps the survey current for a switchover, and returns why this node could not start a candidacy now. */
-    Optional<String> prepareCandidacy() {
+    Optional<String> prepareCandidacy(PromotionTrigger trigger) {
         boolean wasPrepared = isPreparing();
         preparedAtMs = context.getMonotonicMs();
         if (!wasPrepared) {
             survey.poll();
         }
-        boolean areCoordinatorsWritable = survey.probeQuorumWrite();
+        // A primary that is stopping, damaged or degraded gains nothing from a refusal.
+        boolean isOptional = trigger == PromotionTrigger.OPERATOR_REQUEST || trigger == PromotionTrigger.PREFERRED_SITE;
+        boolean areCoordinatorsTooSlow = isOptional && !survey.probeQuorumWrite();
         List<WitnessStatus> statuses = survey.getStatuses();
         if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
             return Optional.of("it reaches no seal quorum of witnesses");
@@ -170,7 +172,7 @@ public final class FailureDetector {
         if (survey.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
         }
-        if (survey.hasCurrentRecord() && !areCoordinatorsWritable) {
+        if (survey.hasCurrentRecord() && areCoordinatorsTooSlow) {
             return Optional.of("the coordinators do not complete a write in time");
         }
         return survey.hasCurrentRecord()

@@ -45,7 +45,7 @@ public final class SwitchoverTarget implements StateListener {
         if (probe.getTrigger() == PromotionTrigger.PREFERRED_SITE && !context.isInPreferredSite(context.getName())) {
             return Optional.of("its topology file prefers another site");
         }
-        return detector.prepareCandidacy();
+        return detector.prepareCandidacy(probe.getTrigger());
     }
 
     private boolean isFollowing(long epoch) {

@@ -63,7 +63,7 @@ public final class ReplacementRules {
                 .getNewestKey();
         while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
             StoredPayoutOrBuilder later = state.getPayoutView(key);
-            if ((isOfFormatVersion1 && payout.getConflictingReceiptsCount() == 0
+            if (((isOfFormatVersion1 && payout.getConflictingReceiptsCount() == 0)
                             ? state.ledgers.isOfFormatVersion1(later)
                             : isOfEarlierRules(state, later))
                     && later.getEvidence().getReplaces().isEmpty()) {
