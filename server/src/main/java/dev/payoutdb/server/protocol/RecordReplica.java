@@ -15,11 +15,13 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -202,10 +204,37 @@ public final class RecordReplica implements Network.Receiver {
         return Hashing.farmHashFingerprint64().hashBytes(content.toByteArray()).asLong();
     }
 
+    /** Returns the entries of {@code siteRecord}, newest first. */
+    public static List<DeclareSite> listHistory(DeclareSite siteRecord) {
+        return Stream.concat(
+                        Stream.of(siteRecord.toBuilder().clearEarlier().build()), siteRecord.getEarlierList().stream())
+                .toList();
+    }
+
+    /**
+     * A quorum with an old disk numbers its entry from a shorter history, so the older entry of {@code other} can have a higher
+     * version. If neither was made in the knowledge of the other, the later one is repeated with the next version.
+     */
+    private static Optional<DeclareSite> renumberIfOvertaken(DeclareSite siteRecord, DeclareSite other) {
+        DeclareSite entry = listHistory(siteRecord).getFirst();
+        boolean isOvertaken = entry.getLost() != other.getLost()
+                && entry.getVersion() < other.getVersion()
+                && entry.getTimestampMs() > other.getTimestampMs()
+                && other.getEarlierList().stream().anyMatch(earlier -> earlier.getVersion() <= entry.getVersion())
+                && !other.getEarlierList().contains(entry);
+        return isOvertaken
+                ? Optional.of(
+                        entry.toBuilder().setVersion(other.getVersion() + 1).build())
+                : Optional.empty();
+    }
+
     private static DeclareSite mergeHistories(DeclareSite first, DeclareSite second) {
-        List<DeclareSite> history = Stream.of(first, second)
-                .flatMap(latest -> Stream.concat(
-                        Stream.of(latest.toBuilder().clearEarlier().build()), latest.getEarlierList().stream()))
+        List<DeclareSite> history = Stream.of(
+                        listHistory(first).stream(),
+                        listHistory(second).stream(),
+                        renumberIfOvertaken(first, second).stream(),
+                        renumberIfOvertaken(second, first).stream())
+                .flatMap(Function.identity())
                 .distinct()
                 .sorted(OLDEST_FIRST.reversed())
                 .limit(MAX_SITE_HISTORY_LENGTH)

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.server.protocol.RecordReplica;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -104,8 +105,7 @@ final class SiteDeclarationRequest {
     /** Returns the declarations and withdrawals of {@code site}, newest first. */
     private static List<DeclareSite> getHistory(CoordinatorReply sites, String site) {
         return Stream.ofNullable(sites.getSiteRecordsMap().get(site))
-                .flatMap(latest -> Stream.concat(
-                        Stream.of(latest.toBuilder().clearEarlier().build()), latest.getEarlierList().stream()))
+                .flatMap(latest -> RecordReplica.listHistory(latest).stream())
                 .toList();
     }
 }

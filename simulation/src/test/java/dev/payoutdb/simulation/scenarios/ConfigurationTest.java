@@ -253,6 +253,36 @@ class ConfigurationTest extends ForcedScenario {
     }
 
     @SeededTest
+    void keepsADeclarationInForceWhenAnEarlierWithdrawalWithAHigherVersionReturns(long seed) {
+        start(seed);
+        Machine east = getMachine("coordinator-east");
+        Machine west = getMachine("coordinator-west");
+        Machine central = getMachine("coordinator-central");
+        Machine.DiskImage oldDisk = central.copyDisk();
+        west.crash();
+        for (boolean isLost : List.of(true, false)) {
+            operator.declareSite(Site.WEST, isLost);
+            cluster.runFor(OBSERVATION_MS);
+        }
+        east.crash();
+        central.restoreDisk(oldDisk);
+        central.start();
+        west.start();
+        cluster.runFor(OBSERVATION_MS);
+        operator.declareSite(Site.WEST, true);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(recordLostSiteCounts()).containsOnly(1);
+
+        east.start();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(recordLostSiteCounts()).containsOnly(1);
+
+        operator.declareSite(Site.WEST, false);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(recordLostSiteCounts()).containsOnly(0);
+    }
+
+    @SeededTest
     void keepsADeclarationInForceAfterARestartOfTheRemainingCoordinators(long seed) {
         start(seed);
         getMachine("coordinator-west").crash();
