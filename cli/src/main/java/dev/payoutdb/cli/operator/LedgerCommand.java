@@ -316,7 +316,7 @@ public final class LedgerCommand {
                     ledger -> "%s, with %s entries"
                             .formatted(LedgerView.describeSignOff(ledger), Text.formatCount(ledger.countEntries())));
             if (exitCode == ExitCodes.OK
-                    && ledgers.stream().anyMatch(ledger -> ledger.forced() != null && !ledger.signedOff())) {
+                    && ledgers.stream().anyMatch(ledger -> !ledger.complete() && !ledger.signedOff())) {
                 terminal.printNote(LedgerView.LOST_ORDERS_STEP);
             }
             return exitCode;

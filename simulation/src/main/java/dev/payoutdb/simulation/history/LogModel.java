@@ -241,7 +241,7 @@ public final class LogModel {
             LedgerModel ledger = getLedger(action.getSignOffLedgerEpoch());
             boolean wasOpen = !ledger.isSignedOff();
             ledger.signOffIfReady();
-            awaitsLostOrders |= wasOpen && ledger.isSignedOff() && ledger.isForced();
+            awaitsLostOrders |= wasOpen && ledger.isSignedOff() && ledger.needsOperator();
         } else if (action.hasSettleContradictionsLedgerEpoch()) {
             getLedger(action.getSettleContradictionsLedgerEpoch()).settleContradictions(action);
         } else if (action.hasConfirmFenceLedgerEpoch()) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
 
@@ -58,6 +61,28 @@ class LostOrdersTest extends ForcedScenario {
         awaitPromotionAfter(cluster::healAll);
         cluster.runFor(3_000);
 
+        assertHeldUntilTheResume(request);
+    }
+
+    @SeededTest
+    void holdsPayoutsAfterTheSignOffOfASealThatNeededAnEmptyWitness(long seed) {
+        start(seed);
+        PayoutRequest request = writeUnsentPayout();
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        setBankConnected(true);
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        cluster.runFor(1_000);
+        cancelPayout(request);
+
+        image.restoreDisks();
+        getWitness(Site.EAST).destroy();
+        cluster.healAll();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(getNewestLedger().getStart().getAssumption()).isEqualTo(SealAssumption.EMPTY_WITNESS);
         assertHeldUntilTheResume(request);
     }
 

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  */
 public final class OperatorActions {
     private static final String LOST_ORDERS_REASON =
-            "Paused by the sign-off of a restore or forced failover, until the lost orders are repeated";
+            "Paused by the sign-off of an incomplete ledger, until the lost orders are repeated";
     private static final long EPOCH_MODULUS = 10_000;
 
     private final ShardState state;
@@ -106,13 +106,13 @@ public final class OperatorActions {
     }
 
     /**
-     * An unknown range may hold cancellations, write-offs and pauses. So its ledger's sign-off pauses the outbox anew, and
+     * An incomplete ledger may lack cancellations, write-offs and pauses. So its sign-off pauses the outbox anew, and
      * no resume that an operator decided on earlier can release the payouts.
      */
     private Supplier<AdminResult.Builder> beginSignOff(OperatorAction action) {
         Ledger target = state.getLedgers().find(action.getSignOffLedgerEpoch());
         if (target != null
-                && target.isForced()
+                && target.mayHaveLostOrders()
                 && !target.isSignedOff()
                 && target.getSignOffBlockers().isEmpty()) {
             pausePosition = appendAction(OperatorAction.newBuilder()

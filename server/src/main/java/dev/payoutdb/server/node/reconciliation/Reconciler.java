@@ -6,7 +6,6 @@ import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogRecord;
-import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
@@ -264,10 +263,7 @@ public final class Reconciler implements StateListener {
                 ledger.isEmpty() || !context.getTopology().isManualSignOff();
             default -> !context.getTopology().isManualSignOff();
         };
-        // An empty witness proves nothing, and a clean receipt log does not prove that nothing was acknowledged.
-        boolean needsOperator =
-                ledger.getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && ledger.getSupersedingEpoch() == 0;
-        if (needsOperator || ledger.hasOpenAssumption()) {
+        if (ledger.mayHaveLostOrders() || ledger.hasOpenAssumption()) {
             return;
         }
         // Without this wait, a sign-off while no gateway is up would freeze paid entries as unresolved.

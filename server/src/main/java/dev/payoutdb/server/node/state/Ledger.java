@@ -63,6 +63,14 @@ public final class Ledger {
         return EpochStarts.hasUnknownRange(getStart());
     }
 
+    /**
+     * Returns whether acknowledged orders may be missing before the epoch start. An empty witness proves nothing, and neither
+     * does a clean receipt log.
+     */
+    public boolean mayHaveLostOrders() {
+        return isForced() || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && getSupersedingEpoch() == 0);
+    }
+
     /** Returns whether the epoch start has an assumption that the provider's log has not confirmed, or has disproved. */
     public boolean hasOpenAssumption() {
         return getStart().getAssumption() != SealAssumption.NO_ASSUMPTION

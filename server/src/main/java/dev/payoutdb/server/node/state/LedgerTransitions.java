@@ -234,7 +234,7 @@ final class LedgerTransitions {
         state.ledgers.signOff(ledger, stamp.timestampMs(), action.getAttribution());
         if (wasOpen
                 && ledger.isSignedOff()
-                && ledger.isForced()
+                && ledger.mayHaveLostOrders()
                 && state.tables.header.getOutboxPaused()
                 && state.usesRulesOfVersion4()) {
             ledger.row.setAwaitsResume(true);

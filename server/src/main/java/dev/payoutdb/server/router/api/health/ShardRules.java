@@ -101,7 +101,7 @@ final class ShardRules {
                 addProblem(
                         shard,
                         "outbox_paused",
-                        "Nothing is paid, because a restore or forced failover may have lost cancellations, write-offs and pauses.",
+                        "Nothing is paid, because a restore, a forced failover or an empty witness may have lost cancellations, write-offs and pauses.",
                         "Run the later payrolls again, and repeat those orders. A resume states that you have, and pays all that is pending. See docs/backups.md.");
             } else if (status.getOutboxPaused()) {
                 addProblem(
