@@ -40,8 +40,7 @@ The registration also delayed the admission of a forced epoch's witnesses until 
 - A restarted witness counts one coordinator write later, and not while the primary reaches no coordinator quorum. A promotion with unchanged witnesses has no extra step.
 - A node whose file leads to a replaced witness needs both other witnesses for a promotion. As the primary it commits on those two, and reports `witness_not_in_use`.
   The first version let it register the replaced process, which [blocked the next failover](bugs/old-file-evicts-a-witness.md).
-- A replaced witness that has kept its name and has restarted cannot be told from its successor with an old disk. A primary with the old address registers it, and the other nodes then need both other witnesses.
+- A member has the hash of its host name and addresses. A restarted witness with another store at another location [knows that it was replaced](bugs/restarted-leftover-evicts-a-witness.md).
+  One on an empty directory cannot be told from a further replacement. A primary with the old address registers it, and the other nodes then need both other witnesses.
 - A store gets a new ID at another host name or address, and keeps its earlier ones. So a copy is known as the member until it is registered, and its original is not known afterwards.
-- A replaced witness that restarts, and whose successor is a clone with the same host name and addresses, cannot be told from an old disk. It counts only in a seal of all three,
-  which two such witnesses can make miss commits. That is open, and has a test that is expected to fail. A store could list its recent incarnations, and count as empty if it lacks the registered one.
-  That was not built: most old disks would then count as empty, so an undeclared restore, which the bank's log detects today, would need a forced failover.
+- The restarted original of a clone with the same host name and addresses cannot be told from an old disk. [Two such stores count as empty](bugs/originals-of-two-cloned-witnesses.md), and three as an undeclared restore.

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.MembershipVersion;
 import dev.payoutdb.core.proto.WitnessMember;
 import dev.payoutdb.core.proto.WitnessMembership;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /** Operations on a {@link WitnessMembership}. See journal/witness-membership.md. */
@@ -23,6 +24,11 @@ public final class Memberships {
 
     public static WitnessMembership selectNewer(WitnessMembership first, WitnessMembership second) {
         return isNewer(second, first) ? second : first;
+    }
+
+    /** Returns whether the store of {@code member} is the one with {@code storeId}, or an original of it. */
+    public static boolean hasStore(WitnessMember member, long storeId, List<Long> earlierStoreIds) {
+        return member.getStoreId() == storeId || earlierStoreIds.contains(member.getStoreId());
     }
 
     public static Optional<WitnessMember> findMember(WitnessMembership membership, long incarnation) {

@@ -1,7 +1,10 @@
 package dev.payoutdb.server.witness;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
@@ -34,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class WitnessShard {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessShard.class);
     private static final int MAX_EARLIER_STORE_IDS = 16;
+    private static final int MAX_STORE_INCARNATIONS = 64;
 
     private final Environment environment;
     private final LogStore store;
@@ -48,6 +52,8 @@ final class WitnessShard {
 
     /** Whether another process took this one's entry while it ran. It is then reached only through an old topology file. */
     private boolean replaced;
+
+    private long locationHash;
 
     /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
     private long committedPosition;
@@ -69,6 +75,8 @@ final class WitnessShard {
 
     /** Gives the store a new ID if it has none, or was last opened at another {@code location}. */
     void identifyStore(String location) {
+        locationHash =
+                Hashing.farmHashFingerprint64().hashString(location, UTF_8).asLong();
         WitnessMetadata metadata = storage.getMetadata();
         if (getStoreId() != 0 && metadata.getLocation().equals(location)) {
             return;
@@ -119,6 +127,40 @@ final class WitnessShard {
             readmitted &= hasCurrentEntry(membership);
             storage.saveMetadata(storage.getMetadata().toBuilder().setMembership(membership));
         }
+    }
+
+    /**
+     * Returns whether another process has this witness's entry. A restarted one knows that if its store was in use, and the
+     * member of its name has another store at another location. At the same location, it is that member with an old disk.
+     */
+    private boolean isReplaced() {
+        WitnessMetadata metadata = storage.getMetadata();
+        return replaced
+                || (metadata.getAdmittedOnce()
+                        && getMembership().getMembersList().stream()
+                                .anyMatch(member -> member.getName().equals(environment.processName())
+                                        && member.getLocationHash() != locationHash
+                                        && !Memberships.hasStore(
+                                                member, getStoreId(), metadata.getEarlierStoreIdsList())));
+    }
+
+    /** Stores this incarnation before a primary can register it. */
+    private void recordIncarnation() {
+        List<Long> stored = storage.getMetadata().getStoreIncarnationsList();
+        if (!stored.isEmpty() && stored.getLast() == incarnation) {
+            return;
+        }
+        List<Long> incarnations = new ArrayList<>(stored);
+        int registeredIndex = Iterables.indexOf(
+                stored,
+                earlier -> Memberships.findMember(getMembership(), earlier).isPresent());
+        incarnations.subList(0, Math.max(0, registeredIndex)).clear();
+        if (incarnations.size() >= MAX_STORE_INCARNATIONS) {
+            incarnations.remove(1);
+        }
+        incarnations.add(incarnation);
+        storage.saveMetadata(
+                storage.getMetadata().toBuilder().clearStoreIncarnations().addAllStoreIncarnations(incarnations));
     }
 
     /** Returns whether {@code membership} has the entry that the stored membership has for this incarnation. */
@@ -181,7 +223,9 @@ final class WitnessShard {
                 .setStoreId(getStoreId())
                 .addAllEarlierStoreIds(storage.getMetadata().getEarlierStoreIdsList())
                 .setMembership(getMembership())
-                .setReplaced(replaced)
+                .setReplaced(isReplaced())
+                .setLocationHash(locationHash)
+                .addAllStoreIncarnations(storage.getMetadata().getStoreIncarnationsList())
                 .setPromise(getPromise())
                 .setReadmitted(isReadmitted())
                 .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
@@ -207,6 +251,7 @@ final class WitnessShard {
             liveness.recordNewPromise(getPromise().getEpoch());
             storage.saveMetadata(storage.getMetadata().toBuilder().setPromise(grant));
         }
+        recordIncarnation();
         return grant.equals(getPromise());
     }
 
@@ -239,7 +284,8 @@ final class WitnessShard {
                     && hasCurrentEntry(append.getMembership())
                     && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
             output.accept(reply.setReadmitted(isReadmitted())
-                    .setReplaced(replaced)
+                    .setReplaced(isReplaced())
+                    .setLocationHash(locationHash)
                     .setMembershipVersion(getMembership().getVersion())
                     .setEmpty(!storage.getMetadata().getAdmittedOnce())
                     .build());

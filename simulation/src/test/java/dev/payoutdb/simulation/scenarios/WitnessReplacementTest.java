@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replaced witness keeps running, and some nodes still reach it through an old topology file. */
 class WitnessReplacementTest extends Scenario {
@@ -126,6 +125,27 @@ class WitnessReplacementTest extends Scenario {
         assertWestSucceedsStalePrimary();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"NEW_ADDRESS", "NEW_ADDRESS_WITH_COPIED_DISK"})
+    void keepsTheReplacementInUseAlthoughTheReplacedWitnessHasRestarted(Replacement replacement) {
+        start(2);
+        replaceAndReadmit(Site.CENTRAL, replacement, List.of(firstPrimary));
+        restartReplacedWitness();
+        assertWestSucceedsStalePrimary();
+    }
+
+    /** Its peers answer it, as they do on a connection that it opens before its successor has one. */
+    private void restartReplacedWitness() {
+        Machine replaced = getWitness(Site.CENTRAL);
+        List<Machine> peers = Stream.concat(
+                        cluster.getMachines(ProcessKind.COORDINATOR).stream(), Stream.of(getWitness(Site.WEST)))
+                .toList();
+        peers.forEach(peer -> network.setAddress(peer.getName(), replaced.getName()));
+        restart(replaced);
+        runUntil("the replaced witness serves", replaced::isServingWitness);
+        peers.forEach(cluster::updateTopologyFile);
+    }
+
     private void assertWestSucceedsStalePrimary() {
         awaitPromotionAfter(() -> operator.switchOver(0, firstPrimary.getName()));
         cluster.runFor(3_000);
@@ -143,13 +163,10 @@ class WitnessReplacementTest extends Scenario {
     void sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness(long seed) {
         start(seed);
         replaceAndReadmit(Site.CENTRAL, Replacement.NEW_ADDRESS, List.of(standby));
-        // After a restart it cannot be told from the replacement with an old disk.
+        // On an empty directory it cannot be told from a further replacement.
         Machine replaced = getWitness(Site.CENTRAL);
-        cluster.getMachines(ProcessKind.COORDINATOR)
-                .forEach(coordinator -> network.setAddress(coordinator.getName(), replaced.getName()));
-        network.setAddress(getWitness(Site.WEST).getName(), replaced.getName());
-        restart(replaced);
-        runUntil("the replaced witness serves", replaced::isServingWitness);
+        replaced.destroy();
+        restartReplacedWitness();
         awaitPromotionAfter(() -> operator.switchOver(0, standby.getName()));
         awaitReadmission();
         long epoch = getModel().getEpoch();
@@ -162,7 +179,7 @@ class WitnessReplacementTest extends Scenario {
 
         assertThat(getModel().getEpoch()).isEqualTo(epoch);
         cluster.getMachines().forEach(cluster::updateTopologyFile);
-        restart(getMachine(replaced.getName() + "-2"));
+        getMachine(replaced.getName() + "-2").destroy();
         cluster.healAll();
         readPayout(key);
     }
@@ -190,9 +207,6 @@ class WitnessReplacementTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Two restarted originals of cloned witnesses pass as the members, so a seal can miss commits",
-            withExceptions = AssertionError.class)
     void takesNoEpochOnTheRestartedOriginalsOfTwoClonedMachines() {
         assertNoCandidacyOnRestartedOriginals(Replacement.CLONED_MACHINE);
     }

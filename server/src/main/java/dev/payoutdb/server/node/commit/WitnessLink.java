@@ -104,12 +104,13 @@ public final class WitnessLink {
     }
 
     /** Makes the process that has answered under this link's name the member to register. */
-    void observeProcess(long storeId, long processIncarnation) {
+    void observeProcess(long storeId, long processIncarnation, long locationHash) {
         if (member.getIncarnation() != processIncarnation) {
             member = WitnessMember.newBuilder()
                     .setName(name)
                     .setStoreId(storeId)
                     .setIncarnation(processIncarnation)
+                    .setLocationHash(locationHash)
                     .setAdmissionId(context.environment().createRandomId())
                     .build();
         }

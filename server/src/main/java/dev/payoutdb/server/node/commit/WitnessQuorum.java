@@ -22,6 +22,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,12 +117,19 @@ public final class WitnessQuorum {
         for (WitnessLink link : links) {
             // The first membership must have all sealed stores, because the next seal takes any other store for empty.
             WitnessStatus status = leadership.sealedStatuses().get(link.getName());
-            if (status != null && mayRegister(link, status.getReplaced() || status.getReadmitted())) {
-                link.observeProcess(status.getStoreId(), status.getIncarnation());
+            if (status != null && mayRegister(link, mayBeReplaced(status, link.getMember()))) {
+                link.observeProcess(status.getStoreId(), status.getIncarnation(), status.getLocationHash());
             }
             addRefill(link);
         }
         selectBodyLink();
+    }
+
+    /** A process with another store learns only from its first append whether it was replaced. */
+    private static boolean mayBeReplaced(WitnessStatus status, WitnessMember member) {
+        return status.getReplaced()
+                || status.getReadmitted()
+                || !Memberships.hasStore(member, status.getStoreId(), status.getEarlierStoreIdsList());
     }
 
     /**
@@ -160,7 +168,7 @@ public final class WitnessQuorum {
                                 context.getName(),
                                 "It commits on two witnesses only. The process that it reaches as %s was replaced, or that name is not in force."
                                         .formatted(link.getName()),
-                                "Give this node and the witnesses the same, current topology file. To use a replaced witness again, restart it."));
+                                "Give this node and the witnesses the same, current topology file. To use a replaced witness again, restart it on an empty directory."));
     }
 
     private void addRefill(WitnessLink link) {
@@ -348,7 +356,7 @@ public final class WitnessQuorum {
                     if (reply.getIncarnation() == link.getIncarnation()
                             && link.isExcluded()
                             && mayRegister(link, reply.getReplaced())) {
-                        link.observeProcess(reply.getStoreId(), reply.getIncarnation());
+                        link.observeProcess(reply.getStoreId(), reply.getIncarnation(), reply.getLocationHash());
                     }
                     registerMembers(reply.getMembershipVersion());
                 }

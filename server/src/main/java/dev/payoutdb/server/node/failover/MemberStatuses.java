@@ -1,12 +1,14 @@
 package dev.payoutdb.server.node.failover;
 
 import com.google.common.collect.Maps;
+import dev.payoutdb.core.proto.WitnessMember;
 import dev.payoutdb.core.proto.WitnessMembership;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.protocol.Memberships;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The statuses of the processes that answer under the witnesses' names, judged by the newest known membership. A process
@@ -58,9 +60,28 @@ final class MemberStatuses {
         // A readmitted process has not restarted since it was a member, so its successor runs on a copy of its store.
         return (status.getReadmitted() || status.getReplaced())
                 ? Memberships.findMember(membership, status.getIncarnation()).isEmpty()
-                : membership.getMembersList().stream()
-                        .noneMatch(member -> member.getStoreId() == status.getStoreId()
-                                || status.getEarlierStoreIdsList().contains(member.getStoreId()));
+                : findStoreMember(status).isEmpty() || (isOutdated(status) && hasTwoOutdatedStores());
+    }
+
+    /**
+     * A seal tolerates one store that lacks commits. Three are old disks of the whole group, which the bank's log reveals. Beside
+     * a current one, two may be the originals of clones that still have the commits.
+     */
+    private boolean hasTwoOutdatedStores() {
+        return reported.values().stream().filter(this::isOutdated).count() == 2;
+    }
+
+    /** Returns whether the witness has a copy of a member's store from before that member started. */
+    private boolean isOutdated(WitnessStatus status) {
+        return findStoreMember(status)
+                .filter(member -> !status.getStoreIncarnationsList().contains(member.getIncarnation()))
+                .isPresent();
+    }
+
+    private Optional<WitnessMember> findStoreMember(WitnessStatus status) {
+        return membership.getMembersList().stream()
+                .filter(member -> Memberships.hasStore(member, status.getStoreId(), status.getEarlierStoreIdsList()))
+                .findFirst();
     }
 
     private static boolean isUnused(WitnessStatus status) {
