@@ -10,6 +10,9 @@ were paid. A corrected file would have paid them again. The same happened if a p
 **Fix.** The dialog also counts uncertain payouts, and follows the poll. No count before the request can be exact, so the result matters more: if the reply has a
 paid, uncertain or pending payout, a second dialog shows the counts and warns about a corrected file. The run's page keeps that warning for later readers.
 
+**Correction.** That fix still counted by state, so a wage that was cancelled by its key and paid by cheque showed as cancelled, and a declined one did not show.
+The console now uses the reply's [groups](too-late-rows-cancelled-later.md), as the command does.
+
 **Cost.** None.
 
 **Test.** `dialogs.test.js`, which `ConsoleDialogsIT` runs.

@@ -1,14 +1,20 @@
-# A filtered export with no match for 60 s is cut off (open)
+# A filtered export with no match for 60 s was cut off
 
 **Found by** a model, comparing the documented limits with the brief.
 
-**Symptom.** The connection closes, and the client reports an incomplete export. No answer is wrong, and paging through `/entries` works.
+**Symptom.** The connection closed, and the client reported an incomplete export. No answer was wrong.
 
-**Cause.** Only a written chunk restarts the router's two timeouts, and a page without a match writes nothing.
+**Cause.** Only a written chunk restarts the router's two timeouts, and a page without a match wrote nothing.
 
-**Failed attempt.** I wrote an empty chunk for each such page. That restarts both timeouts: a scan of 80 s without a match then completed for a plain HTTP client. But no byte is sent, so the
-SDK's own read timeout of 65 s would still end the export, as would a proxy's. I took the change back.
+**Fix.** The router withholds the last 512 bytes that it has formatted, and sends one of them after 10 s without a match. A JSON Lines export
+that has no line yet gets a space, which JSON ignores.
 
-**What is left to try.** Real bytes must flow without changing the file, whose digest covers every byte. The router could hold back the end of its last line, and send one byte of it every few seconds.
+| Option | Result |
+|---|---|
+| An empty chunk for each such page | Built first. It restarts the router's timeouts, but sends no byte, so the SDK's read timeout of 65 s still ended the export. |
+| A `#note` row | Not built. A program may take the first such row for the end of the payouts, and would then miss some without an error. |
+| An empty line | Not built. It ends a spreadsheet's filter range, and is no valid line of JSON Lines. |
 
-**Test.** `SparseExportTest`, which is expected to fail.
+**Cost.** One copy of 512 bytes for each chunk. The CSV header lasts for about 45 minutes without a match. Only a ledger's entries are scanned that sparsely.
+
+**Test.** `SparseExportTest`.

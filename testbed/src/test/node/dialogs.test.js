@@ -76,6 +76,20 @@ test('keeps the focus on one payout when the list changes', async () => {
   assert.match(await page.evaluate(() => document.activeElement.closest('tr').textContent), /held-1/);
 });
 
+test('counts as cancelled only the rows that a corrected file must pay', async () => {
+  for (const key of ['cheque', 'leaver', 'stopped']) await submitPayout(key, { pay_run_id: 'mixed-run' });
+  await send('/v1/payout-cancellations', { idempotency_keys: ['cheque', 'leaver'], reason: 'Not this way' });
+  await send('/v1/payout-write-offs', { idempotency_keys: ['cheque'], reason: 'Paid by cheque' });
+  await openPage('pay-runs?search=mixed-run');
+  await getButton('Cancel pay run').click();
+  await submitDialog('Stop its payouts');
+  await dialog.getByText('Cancelled: 1 payout.').waitFor();
+  await dialog.getByText('Declined, returned, written off or still owed: 1 row.').waitFor();
+  await dialog.getByText('Cancelled by key before: 1 row.').waitFor();
+  await getButton('Close', dialog).click();
+  await page.locator('.notice.danger', { hasText: 'written off or still owed: 1 row.' }).waitFor();
+});
+
 test("reports for which payouts a run's cancellation was too late", async () => {
   await openPage('pay-runs?search=uncertain-run');
   await getButton('Cancel pay run').click();

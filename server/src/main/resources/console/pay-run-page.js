@@ -28,15 +28,30 @@ const selectUnstopped = ({ totals, cancelled }) =>
 const describeUnstopped = (run) =>
   `too late for ${formatTotals(selectUnstopped(run))}, which the bank has paid or may still pay.`;
 
+/** Returns a sentence for each group of rows that a corrected file must not simply pay. */
+function listUnstoppedGroups(run) {
+  const unstoppedCount = countPayouts(selectUnstopped(run));
+  const earlierCount = run.cancelled_earlier_count;
+  const failedCount = run.payout_count - run.replacement_count - run.stopped_count - earlierCount - unstoppedCount;
+  return [
+    unstoppedCount > 0 && `It was ${describeUnstopped(run)}`,
+    failedCount > 0 && `Declined, returned, written off or still owed: ${formatNoun(failedCount, 'row')}.`,
+    earlierCount > 0 && `Cancelled by key before: ${formatNoun(earlierCount, 'row')}.`,
+    run.may_omit_payouts &&
+      'The bank may have paid more rows before a restore or an upgrade. Pay the same file again under this ID, which sends nothing.',
+    run.undecided_count > 0 && `Wait with a corrected file: ${formatNoun(run.undecided_count, 'row')} undecided.`,
+  ].filter(Boolean);
+}
+
 const CORRECTION_ADVICE =
-  'A corrected file pays them twice, unless it leaves out each one that is not cancelled. ' +
-  'A pending or uncertain one may still be stopped, so wait until none is left.';
+  "A corrected file can pay twice, unless it has only rows whose cancellation_group in this run's CSV export is stopped. " +
+  'For cancelled_earlier, decide by the reason.';
 
 function openCancellationResult(run) {
   openDialog(
     'Not every payout was stopped',
-    html('p', `Cancelled: ${formatTotals(filterTotals(run.totals, { state: 'cancelled' }))}.`),
-    html('p.error', `It was ${describeUnstopped(run)} ${CORRECTION_ADVICE}`),
+    html('p', `Cancelled: ${formatNoun(run.stopped_count, 'payout')}.`),
+    html('p.error', [...listUnstoppedGroups(run), CORRECTION_ADVICE].join(' ')),
     html('footer', createCloseButton('Close')),
   );
 }
@@ -73,7 +88,7 @@ function openCancelDialog(payRunId, getRun) {
     submitLabel: 'Stop its payouts',
     async submit({ reason }) {
       const run = await postJson(`${getPath(payRunId)}/cancel`, { reason });
-      if (selectUnstopped(run).length > 0) openCancellationResult(run);
+      if (listUnstoppedGroups(run).length > 0) openCancellationResult(run);
     },
   });
 }
@@ -88,8 +103,8 @@ function* listNotices(run) {
       text: [`${cancellation.actor}: `, createUserText(cancellation.reason)],
     };
   }
-  if (cancelled && selectUnstopped(run).length > 0) {
-    yield { tone: 'danger', title: `The cancellation was ${describeUnstopped(run)}`, text: CORRECTION_ADVICE };
+  if (cancelled && listUnstoppedGroups(run).length > 0) {
+    yield { tone: 'danger', title: listUnstoppedGroups(run).join(' '), text: CORRECTION_ADVICE };
   }
   if (missing_count > 0) {
     const title = `The file has at least ${formatNoun(missing_count, 'row')} without a payout`;

@@ -117,8 +117,14 @@ public final class PayoutdbCommand implements StartTimeSource {
 
     @Override
     public long getStartedAtNanos() {
-        long uptimeMs = ownsProcess ? ManagementFactory.getRuntimeMXBean().getUptime() : 0;
+        long uptimeMs = ownsProcess ? measureUptimeMs() : 0;
         return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(uptimeMs);
+    }
+
+    /** Includes the time in {@code bin/payoutdb}, which may have built the program. */
+    private static long measureUptimeMs() {
+        long launcherStartMs = Long.getLong("payoutdb.start_time_us", Long.MAX_VALUE) / 1_000;
+        return Math.max(ManagementFactory.getRuntimeMXBean().getUptime(), System.currentTimeMillis() - launcherStartMs);
     }
 
     public static void main(String[] arguments) {

@@ -2,14 +2,22 @@ package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,13 +71,60 @@ class LauncherIT {
         assertThat(result.output()).contains("needs JDK 999", "https://adoptium.net", "JAVA_HOME");
     }
 
+    @Test
+    void liftsNoPauseThatTakesEffectBeforeTheJvmStarts() throws Exception {
+        Files.writeString(releaseDirectory.resolve("bin/common.sh"), "echo; read -r\n", StandardOpenOption.APPEND);
+        AtomicLong pausedAtNanos = new AtomicLong();
+        Set<String> methods = ConcurrentHashMap.newKeySet();
+        HttpServer router = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        router.createContext("/", exchange -> {
+            methods.add(exchange.getRequestMethod());
+            byte[] body = """
+                    {"data": [{"shard": 0}], "shard": 0, "outbox_paused": true, "pause_version": 17, "pause_age_ms": %d}
+                    """.formatted(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - pausedAtNanos.get()))
+                    .getBytes(StandardCharsets.UTF_8);
+            exchange.getResponseHeaders().add("Session-Token", "token");
+            exchange.getResponseHeaders()
+                    .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        router.start();
+        try {
+            String url = "http://127.0.0.1:" + router.getAddress().getPort();
+            Process process = startLauncher("outbox", "resume", "--shard", "0", "--reason", "Done", "--url", url);
+            assertThat(process.getInputStream().read()).isEqualTo('\n');
+            Thread.sleep(100);
+            pausedAtNanos.set(System.nanoTime());
+            Thread.sleep(1_000);
+            process.getOutputStream().write('\n');
+            process.getOutputStream().close();
+
+            Result result = awaitResult(process);
+
+            assertThat(methods).as(result.output()).containsExactly("GET");
+            assertThat(result.output()).contains("version_conflict");
+        } finally {
+            router.stop(0);
+        }
+    }
+
     private Result runLauncher(String... arguments) throws IOException, InterruptedException {
+        return awaitResult(startLauncher(arguments));
+    }
+
+    private Process startLauncher(String... arguments) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(directory.resolve("link").toString())
                 .directory(directory.toFile())
                 .redirectErrorStream(true);
         Collections.addAll(builder.command(), arguments);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        Process process = builder.start();
+        builder.environment().put("PAYOUTDB_TOKEN", "token");
+        return builder.start();
+    }
+
+    private static Result awaitResult(Process process) throws IOException, InterruptedException {
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         return new Result(process.waitFor(), output);
     }

@@ -8,10 +8,13 @@ import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs on the Vert.x context. Timers of a minute or more run only when the test says so. */
 final class ManualTimeoutLoop implements EventLoop {
     final Set<Runnable> longTimeouts = ConcurrentHashMap.newKeySet();
+    /** It is added to the monotonic clock. */
+    final AtomicLong clockOffsetNanos = new AtomicLong();
 
     private final Vertx vertx;
     private final Context context;
@@ -27,7 +30,7 @@ final class ManualTimeoutLoop implements EventLoop {
 
     @Override
     public long nanoTime() {
-        return System.nanoTime();
+        return System.nanoTime() + clockOffsetNanos.get();
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -81,10 +82,20 @@ final class ScriptedApi implements AutoCloseable, Network {
         return sendRequest(path, HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(body)));
     }
 
+    InputStream openStream(String path) throws IOException, InterruptedException {
+        return client.send(buildRequest(path, HttpRequest.newBuilder()), HttpResponse.BodyHandlers.ofInputStream())
+                .body();
+    }
+
     private HttpResponse<String> sendRequest(String path, HttpRequest.Builder request)
             throws IOException, InterruptedException {
-        request.uri(URI.create("http://127.0.0.1:" + port + path)).header("Authorization", "Bearer " + token);
-        return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        return client.send(buildRequest(path, request), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private HttpRequest buildRequest(String path, HttpRequest.Builder request) {
+        return request.uri(URI.create("http://127.0.0.1:" + port + path))
+                .header("Authorization", "Bearer " + token)
+                .build();
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BufferBudget;
 import dev.payoutdb.server.router.api.http.Exchange;
 import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +24,8 @@ final class ExportStream {
     private static final int MAX_PENDING_PAGE_COUNT = 8;
     /** Outlasts a slow failover, and ends before the connection is closed as idle. */
     private static final long PAGE_TIMEOUT_MS = 45_000;
+    /** With {@link #PAGE_TIMEOUT_MS}, it stays below the idle timeouts of the router and of the SDK. */
+    private static final long KEEP_ALIVE_INTERVAL_MS = 10_000;
 
     private static final long USUAL_PAGE_BYTES = (long) ShardScan.NODE_PAGE_SIZE * BufferBudget.BYTES_PER_ITEM;
 
@@ -37,6 +40,7 @@ final class ExportStream {
     private final Predicate<StoredPayout> selector;
     private final Iterator<Range> ranges;
     private final Deque<PendingPage> pendingPages = new ArrayDeque<>();
+    private long lastWriteMs;
 
     ExportStream(
             Exchange exchange,
@@ -54,6 +58,7 @@ final class ExportStream {
     void start() throws IOException {
         exchange.reserve(MAX_PENDING_PAGE_COUNT * USUAL_PAGE_BYTES);
         exchange.startStream(export.getContentType());
+        lastWriteMs = client.getMonotonicMillis();
         writeNextPage();
     }
 
@@ -87,13 +92,20 @@ final class ExportStream {
     }
 
     private void writeSlices(List<StoredPayout> payouts) throws IOException {
-        if (payouts.isEmpty()) {
+        if (!payouts.isEmpty()) {
+            int count = Math.min(payouts.size(), ApiLimits.SLICE_ITEM_COUNT);
+            writeChunk(
+                    export.formatPayouts(payouts.subList(0, count)),
+                    () -> writeSlices(payouts.subList(count, payouts.size())));
+        } else if (client.getMonotonicMillis() - lastWriteMs >= KEEP_ALIVE_INTERVAL_MS) {
+            writeChunk(export.takeKeepAlive(), this::writeNextPage);
+        } else {
             exchange.runLater(this::writeNextPage);
-            return;
         }
-        int count = Math.min(payouts.size(), ApiLimits.SLICE_ITEM_COUNT);
-        exchange.writeChunk(
-                export.formatPayouts(payouts.subList(0, count)),
-                () -> writeSlices(payouts.subList(count, payouts.size())));
+    }
+
+    private void writeChunk(Buffer chunk, Exchange.Step next) {
+        lastWriteMs = client.getMonotonicMillis();
+        exchange.writeChunk(chunk, next);
     }
 }

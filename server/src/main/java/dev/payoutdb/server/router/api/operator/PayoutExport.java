@@ -65,6 +65,9 @@ final class PayoutExport {
         "cancellation_group"
     };
 
+    /** The end of the formatted lines is withheld, so that {@link #takeKeepAlive} has bytes that change nothing in the file. */
+    private static final int MAX_WITHHELD_BYTES = 512;
+
     enum Format {
         CSV,
         JSONL
@@ -86,6 +89,7 @@ final class PayoutExport {
     private final Map<Group, Sum> sums = new TreeMap<>(
             Comparator.comparing(Group::status).thenComparing(Group::state).thenComparing(Group::currency));
     private final StringBuilder lines = new StringBuilder();
+    private Buffer unsentBytes = Buffer.buffer();
     private long payoutCount;
 
     /** {@code notes} say what is exported. They have no quotes. */
@@ -120,7 +124,18 @@ final class PayoutExport {
             }
         }
         payoutCount += payouts.size();
-        return Buffer.buffer(takeHashedLines());
+        hashLines();
+        return takeBytes(Math.max(1, unsentBytes.length() - MAX_WITHHELD_BYTES));
+    }
+
+    /** Returns the next byte of the export, or none if all that are known have been taken. */
+    Buffer takeKeepAlive() {
+        if (format == Format.JSONL && payoutCount == 0) {
+            // JSON Lines has no header, and JSON ignores spaces before a value.
+            lines.append(' ');
+        }
+        hashLines();
+        return takeBytes(Math.min(1, unsentBytes.length()));
     }
 
     /** Returns the last bytes of the export. */
@@ -130,20 +145,26 @@ final class PayoutExport {
         } else {
             appendJsonLine(this::writeJsonSummary);
         }
-        Buffer trailer = Buffer.buffer(takeHashedLines());
+        hashLines();
         String digest = hasher.hash().toString();
         if (format == Format.CSV) {
             appendTrailerRow("sha256", digest);
         } else {
             appendJsonLine(json -> json.writeStringField("sha256", digest));
         }
-        return trailer.appendString(lines.toString());
+        return unsentBytes.appendString(lines.toString());
     }
 
-    private byte[] takeHashedLines() {
+    private void hashLines() {
         byte[] bytes = lines.toString().getBytes(StandardCharsets.UTF_8);
         lines.setLength(0);
         hasher.putBytes(bytes);
+        unsentBytes.appendBytes(bytes);
+    }
+
+    private Buffer takeBytes(int byteCount) {
+        Buffer bytes = unsentBytes.slice(0, byteCount);
+        unsentBytes = unsentBytes.getBuffer(byteCount, unsentBytes.length());
         return bytes;
     }
 
