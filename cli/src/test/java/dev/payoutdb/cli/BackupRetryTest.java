@@ -55,6 +55,8 @@ class BackupRetryTest {
                     .build()
                     .writeDelimitedTo(body);
             isTruncated = streamCount.incrementAndGet() == 1;
+        } else if (exchange.getRequestURI().getPath().equals("/v1/revoked-tokens")) {
+            body.write("{\"token_sha256\": []}".getBytes(StandardCharsets.UTF_8));
         } else {
             body.write("{\"data\": [{\"shard\": 0, \"epoch\": 1, \"nodes\": []}]}".getBytes(StandardCharsets.UTF_8));
         }
