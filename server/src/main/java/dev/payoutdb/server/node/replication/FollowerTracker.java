@@ -172,6 +172,7 @@ public final class FollowerTracker {
                 // A quarantined node ranks last in its region, and last of all while it is still unhealthy.
                 .min(Comparator.comparing((String node) -> quarantine.isQuarantined(node)
                                 && !getReport(node).getEligible())
+                        .thenComparing(node -> isDeclaredLost(context.getSite(node)))
                         .thenComparing(context::isInOwnSite)
                         .thenComparing(this::isBehindPeer)
                         .thenComparing(quarantine::isQuarantined))
@@ -187,7 +188,7 @@ public final class FollowerTracker {
         return progress == null ? FollowerReport.getDefaultInstance() : progress.report();
     }
 
-    /** Returns the position that a node in each region, and the standby while it answers, has fsynced. Lost sites do not count. */
+    /** Returns the position that a node in each region, a follower, and the standby while it answers, has fsynced. Lost sites do not count. */
     public long getReplicatedPosition() {
         return replicatedPosition;
     }
@@ -225,6 +226,14 @@ public final class FollowerTracker {
                 .mapToLong(Long::longValue)
                 .min()
                 .orElse(0);
+        // With one region left, the primary's disk must not become the only copy.
+        position = Math.min(
+                position,
+                configuration.getNodeSites().entrySet().stream()
+                        .filter(node -> !node.getKey().equals(context.getName()) && !isDeclaredLost(node.getValue()))
+                        .mapToLong(node -> getDurablePosition(node.getKey()))
+                        .max()
+                        .orElse(position));
         String standby = getStandby();
         return isReachable(standby) && !isDeclaredLost(context.getSite(standby))
                 ? Math.min(position, getDurablePosition(standby))

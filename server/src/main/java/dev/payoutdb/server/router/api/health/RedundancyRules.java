@@ -136,7 +136,7 @@ final class RedundancyRules {
                     name,
                     "The witness is at least %d%% full. Writes stop when two are full."
                             .formatted(critical ? WITNESS_CRITICAL_PERCENT : WITNESS_WARNING_PERCENT),
-                    "Restore the lagging region, or declare it lost: payoutdb site declare-lost");
+                    "Start the stopped nodes. Restore the lagging region, or declare it lost: payoutdb site declare-lost");
         }
     }
 
