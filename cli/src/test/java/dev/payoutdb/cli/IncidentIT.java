@@ -163,8 +163,10 @@ class IncidentIT extends AbstractCommandTest {
         runCommand(0, "write-off", "7x-1", "7x-2", "--reason=paid by check", "--yes");
         assertThat(runCommand(0, "audit").output()).contains("Balanced: 2,518 payouts, 2,515 receipts");
         assertThat(runCommand(0, "actions").output()).contains("sign_off", "reviewed", "7x-0 as cancelled (case 1)");
-        runCommand(0, "site", "restore", "east", "--reason", "Routine check");
-        assertThat(runCommand(0, "actions").output()).contains("declare_restored", "site east", "Routine check");
+        for (String site : List.of("central", "east")) {
+            runCommand(0, "site", "restore", site, "--reason", "Routine check");
+            assertThat(runCommand(0, "actions").output()).contains("declare_restored", "site " + site, "Routine check");
+        }
     }
 
     private void findPlantedDifferences() throws Exception {

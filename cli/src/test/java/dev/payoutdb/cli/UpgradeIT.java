@@ -17,6 +17,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,19 +79,23 @@ class UpgradeIT extends AbstractCommandTest {
 
         CommandRun payRun = resubmitEverything(clusterDirectory.resolve("pay-run.csv"));
         assertThat(listArrivals()).doesNotContainAnyElementsOf(getHeldKeys());
+        Set<Integer> pausedShards = new HashSet<>(Set.of(PAUSED_SHARD));
         for (JsonNode ledger : api.listAll("/v1/gap-ledgers")) {
             if (!ledger.required("signed_off").asBoolean()) {
+                if (ledger.hasNonNull("forced")) {
+                    pausedShards.add(ledger.required("shard").asInt());
+                }
                 await().atMost(TIMEOUT)
                         .untilAsserted(() -> runCommand(
                                 0, "ledger", "sign-off", ledger.required("id").asText(), "--reason", "Upgraded"));
             }
         }
-        assertThat(api.get("/v1/shards/" + PAUSED_SHARD)
-                        .requireSuccess()
-                        .required("outbox_paused")
-                        .asBoolean())
-                .isTrue();
-        runCommand(0, "outbox", "resume", "--all", "--reason", "Upgraded");
+        // The sign-off of a forced ledger pauses its shard. The upgrade pauses none.
+        assertThat(api.listAll("/v1/shards"))
+                .filteredOn(shard -> shard.required("outbox_paused").asBoolean())
+                .map(shard -> shard.required("shard").asInt())
+                .containsExactlyInAnyOrderElementsOf(pausedShards);
+        pausedShards.forEach(shard -> runCommand(0, "outbox", "resume", "--shard", shard.toString(), "--reason", "Upgraded"));
         await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
         assertThat(payRun.output()).contains(" 0 new, 30 replayed");
 

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -31,6 +32,11 @@ final class ModelCluster {
     final List<ModelShard> shards = new ArrayList<>();
 
     ModelCluster(long seed, Map<Setting, Long> settings) {
+        this(seed, settings, false);
+    }
+
+    /** If {@code batchesReads}, the router holds its reads back to send them together, as it does under load. */
+    ModelCluster(long seed, Map<Setting, Long> settings, boolean batchesReads) {
         List<ProcessSpec> processes = new ArrayList<>();
         processes.add(new ProcessSpec(ROUTER, ProcessKind.ROUTER, "east", ProcessSpec.NO_SHARD, ""));
         for (int index = 0; index < 10; index++) {
@@ -40,7 +46,12 @@ final class ModelCluster {
         }
         Topology topology = new Topology("model", List.of("a", "a"), processes, false, settings);
         runtime = new VirtualRuntime(topology, seed);
-        router = new Router(runtime.createEnvironment(ROUTER), hints);
+        Environment environment = runtime.createEnvironment(ROUTER);
+        router = new Router(
+                batchesReads
+                        ? environment.withNetwork(new SharedConnections(List.of(environment), () -> true).getNetwork(0))
+                        : environment,
+                hints);
         router.start();
         for (int index = 0; index < 2; index++) {
             ModelShard shard = new ModelShard(runtime);

@@ -40,7 +40,17 @@ class ReadPropertyTest {
     @ParameterizedTest(name = "seed={0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void everyAnswerSatisfiesItsTokenAndItsBudget(long seed) {
-        cluster = new ModelCluster(seed, Map.of());
+        checkAnswers(new ModelCluster(seed, Map.of()));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void everyBatchedAnswerSatisfiesItsTokenAndItsBudget(long seed) {
+        checkAnswers(new ModelCluster(seed, Map.of(), true));
+    }
+
+    private void checkAnswers(ModelCluster newCluster) {
+        cluster = newCluster;
         random = cluster.runtime.random;
         cluster.runtime.jitterMs = 8;
         cluster.runtime.dropFilter = _ -> random.nextInt(50) == 0;

@@ -14,6 +14,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.SimulatedBank;
+import dev.payoutdb.simulation.history.CommittedRecord;
 import dev.payoutdb.simulation.history.KnownChunk;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.history.LogModel;
@@ -143,11 +144,11 @@ final class PayoutAudit {
         } else if (cluster.getBank().isReceiptInvalid(key)
                 && cluster.getBank().isReturned(key)
                 && !payout.hasBankReturn()) {
-            // The return is unreadable too. It must show on its payout, unless even its key is unreadable.
+            // The return is unreadable too. It must show on its payout, or by itself if even its key is unreadable.
             verify(
                     payout.getState() == PayoutState.PAID
                             && payout.getReceiptId().equals(receipt.getReceiptId())
-                            && (payout.getConflictOpen() || cluster.getBank().isKeyUnreadable(key)),
+                            && (payout.getConflictOpen() || (cluster.getBank().isKeyUnreadable(key) && isReceiptReported(cluster.getBank().getReturnReceiptId(key)))),
                     "invalid-return-ignored",
                     "%s",
                     payout);
@@ -182,6 +183,7 @@ final class PayoutAudit {
                         isUncertaintyExplained(logged)
                                 || cluster.getBank()
                                         .isRefusalFinal(logged.getEvidence().getIdempotencyKey())
+                                || cluster.getBank().isRefusalUntrusted(logged.getEvidence().getIdempotencyKey(), findLastOutcomeNanos(logged))
                                 || isCancellationLost(logged)
                                 || hasPaidSibling(logged)
                                 || withheldAccountIds.contains(
@@ -209,6 +211,28 @@ final class PayoutAudit {
                         || (cluster.hasGatewayCrashed(logged.getLastBatch())
                                 && !logged.isLastBatchRefused()
                                 && !cluster.getGrantMonitor().canAttest(logged)));
+    }
+
+    /** Returns when the last outcome of the payout's last batch was committed, or 0. */
+    private long findLastOutcomeNanos(PayoutModel logged) {
+        CommittedRecord batch = logged.getLastBatch();
+        return cluster.getMonitor().getHistory(shard).getRecords().stream()
+                .filter(record -> batch != null && record.content().getOutcome().getBatchPosition() == batch.position())
+                .mapToLong(CommittedRecord::committedAtNanos)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether some shard shows {@code receiptId} to operators, as an unexplained receipt or as a contradiction. */
+    private boolean isReceiptReported(String receiptId) {
+        String prefix = "receipt_id=%s is invalid".formatted(receiptId);
+        return cluster.getShards().stream()
+                        .flatMap(other -> cluster.getMonitor().getHistory(other).getRecords().stream())
+                        .map(record -> record.content().getUnexplainedReceipt().getReceipt())
+                        .anyMatch(receipt -> receipt.getReceiptId().equals(receiptId))
+                || model.getLedgers().values().stream()
+                        .flatMap(ledger -> ledger.getContradictions().stream())
+                        .anyMatch(contradiction -> contradiction.getExplanation().startsWith(prefix));
     }
 
     /** The provider's bound permits one resend, unless the bank has a receipt that this cluster did not cause. */

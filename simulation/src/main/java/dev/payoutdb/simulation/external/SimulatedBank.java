@@ -1,6 +1,7 @@
 package dev.payoutdb.simulation.external;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -62,7 +63,7 @@ public final class SimulatedBank {
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
 
-    private boolean hasRefusedFalsely;
+    private long firstFalseRefusalAtNanos = Long.MAX_VALUE;
     private boolean rewritesNames;
     private int inFlightRequestCount;
     private boolean cursorsExpired;
@@ -182,10 +183,19 @@ public final class SimulatedBank {
         return returnsByKey.containsKey(idempotencyKey);
     }
 
-    /** Returns whether a gateway may leave a refused payout to an operator: refusals have proved false, or the bank keeps rejecting it. */
+    /** Returns whether a gateway may leave a refused payout to an operator, because the bank keeps rejecting it. */
     public boolean isRefusalFinal(String idempotencyKey) {
-        return (hasRefusedFalsely && refusedKeys.contains(idempotencyKey))
-                || soleRejections.count(idempotencyKey) >= SOLE_REJECTIONS_BEFORE_OPERATOR;
+        return soleRejections.count(idempotencyKey) >= SOLE_REJECTIONS_BEFORE_OPERATOR;
+    }
+
+    /** Returns whether the key's last request was refused, and some refusal had been false by {@code timeNanos}. */
+    public boolean isRefusalUntrusted(String idempotencyKey, long timeNanos) {
+        return refusedKeys.contains(idempotencyKey) && firstFalseRefusalAtNanos < timeNanos;
+    }
+
+    /** Returns the receipt ID of the key's return, which must exist. */
+    public String getReturnReceiptId(String idempotencyKey) {
+        return requireNonNull(returnsByKey.get(idempotencyKey)).receipt().getReceiptId();
     }
 
     void refuseRequest(List<PayoutRequest> payouts, boolean isRejection) {
@@ -196,7 +206,7 @@ public final class SimulatedBank {
     }
 
     void recordFalseRefusal() {
-        hasRefusedFalsely = true;
+        firstFalseRefusalAtNanos = Math.min(firstFalseRefusalAtNanos, world.scheduler().getNowNanos());
     }
 
     boolean hasUnacceptablePayout(List<PayoutRequest> payouts) {
@@ -302,6 +312,7 @@ public final class SimulatedBank {
 
         for (PayoutRequest payout : payouts) {
             sendObservers.forEach(observer -> observer.accept(gatewayName, payout));
+            refusedKeys.remove(payout.getIdempotencyKey());
             verify(
                     !isReplacedByArrival(payout),
                     "replaced-payout-sent",

@@ -165,7 +165,7 @@ public final class ReadChecker {
         return IntStream.range(0, shardMap.shardCount())
                 .anyMatch(shard -> token.getPoints(shard).stream()
                         .anyMatch(point -> monitor.getHistory(shard).isDiscarded(point)
-                                || monitor.getHistory(shard).isRolledBack(point)));
+                                || monitor.getHistory(shard).mayBeRolledBack(point)));
     }
 
     /** Returns false if a forced failover has discarded {@code version} while its reply was on the way. */

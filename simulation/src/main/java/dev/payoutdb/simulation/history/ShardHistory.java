@@ -187,9 +187,14 @@ public final class ShardHistory {
         chunksByEpoch.values().removeIf(Map::isEmpty);
     }
 
-    /** Returns whether an undeclared restore lost {@code point}, or may have used its epoch twice. */
+    /** Returns whether {@code point} was committed, and then lost by an undeclared restore. */
     public boolean isRolledBack(LogPoint point) {
-        return rolledBackPoints.contains(point)
+        return rolledBackPoints.contains(point);
+    }
+
+    /** Returns whether an undeclared restore lost {@code point}, or the cluster cannot rule that out for its epoch. */
+    boolean mayBeRolledBack(LogPoint point) {
+        return isRolledBack(point)
                 || (!rolledBackPoints.isEmpty()
                         && model.getLedgers().headMap(point.getEpoch(), true).reversed().values().stream()
                                 .takeWhile(ledger -> !ledger.isForced())

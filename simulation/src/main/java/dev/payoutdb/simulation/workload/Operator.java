@@ -109,7 +109,6 @@ public final class Operator {
         sendAction(shard, OperatorAction.newBuilder().setResolve(resolution));
     }
 
-    /** Hands the shard to {@code targetName}, or to the standby if that is empty. */
     public void cancelPayout(int shard, String idempotencyKey) {
         sendAction(shard, OperatorAction.newBuilder().setCancelIdempotencyKey(idempotencyKey));
     }
@@ -122,6 +121,7 @@ public final class Operator {
                 onResult);
     }
 
+    /** Hands the shard to {@code targetName}, or to the standby if that is empty. */
     public void switchOver(int shard, String targetName) {
         cluster.getWorld().trace().recordEvent("request.switchover", shard, targetName);
         sendToPrimary(

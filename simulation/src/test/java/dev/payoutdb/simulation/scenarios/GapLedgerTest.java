@@ -120,6 +120,26 @@ class GapLedgerTest extends EvidenceOnlyScenario {
     }
 
     @SeededTest
+    void signsOffAnEmptyLedgerWhileTheBodiesOfAnOlderOneAreSearchedFor(long seed) {
+        start(seed);
+        setBankConnected(false);
+        PacketFilter stall = stallReplication();
+        cluster.runFor(1_000);
+        String key = writePayout();
+        PacketFilter reads = network.dropPackets(Scenario::isBodyRead);
+        awaitPromotionAfter(firstPrimary::destroy);
+        stall.remove();
+        awaitSignOff();
+        awaitGapStatus(key, GapStatus.UNRESOLVED);
+
+        awaitPromotionAfter(() -> operator.switchOver(0, ""));
+        long readCount = reads.getMatchCount();
+
+        cluster.runUntil("the empty ledger is signed off", 1_000, getModel()::areLedgersSignedOff);
+        runUntil("the search goes on", () -> reads.getMatchCount() > readCount);
+    }
+
+    @SeededTest
     void keepsTheLastCopyOfABodyUntilAPrimaryHasSearchedIt(long seed) {
         start(seed, createEagerTrimming());
         setBankConnected(false);

@@ -56,6 +56,22 @@ class ReceiptLagTest extends ForcedScenario {
     }
 
     @SeededTest
+    void verifiesNoRefusalByALaterRequestThatTheBankDoesNotShowYet(long seed) {
+        start(seed, createConfig());
+        bank.setLagBoundMs(LAG_MS);
+        bank.setFaults(new BankFaults(0, 0, 0, 0, 0, 1, LAG_MS, 0, 1));
+        String key = writePayout();
+        runUntil("the bank refuses falsely", () -> countPath("bank.refusal-after-acceptance") > 0);
+        bank.clearFaults();
+        // The first lookup fixes its control keys, so it must precede the later request.
+        cluster.runFor(5_000);
+
+        awaitState(writePayout(), PayoutState.PAID);
+
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @SeededTest
     void readsTheLogAgainAfterTheLagBoundInARestore(long seed) {
         start(seed, createConfig());
         String key = writeUnsentPayout();

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadRequest;
@@ -179,6 +180,33 @@ class StateRepairTest extends Scenario {
     }
 
     @SeededTest
+    void installsNoSnapshotBeforeADamagedChunkOverAStateThatDamageHasSuspended(long seed) {
+        start(seed, new ClusterConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 100).set(Setting.STATE_FLUSH_POSITIONS, 1));
+        setBankConnected(false);
+        network.dropPackets(packet -> packet.isReplication() && !packet.involves(eastReplica.getName()));
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(3);
+        cluster.runFor(2_000);
+        // No peer repairs its log.
+        network.dropPackets(matchFrom(eastReplica, MessageCase.CHUNK_READ));
+        List<Packet> pages = recordPackets(matchTo(eastReplica, MessageCase.SNAPSHOT_PAGE));
+        eastReplica.crash();
+        flipBit(eastReplica, keys.get(1));
+        eastReplica.start();
+        cluster.runFor(1_000);
+        damagePayoutRow(eastReplica, keys.getFirst());
+
+        operator.cancelPayout(0, keys.getFirst());
+        runUntil("the cancellation meets the damaged row", eastReplica.getNode().getState()::isReloading);
+        // Only the lagging nodes then serve it snapshots.
+        network.dropPackets(packet -> packet.involves(eastReplica.getName()) && packet.involves(firstPrimary.getName()));
+        runUntil("a lagging node offers its snapshot", () -> !pages.isEmpty());
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(eastReplica.getNode().getState().isReloading()).isTrue();
+    }
+
+    @SeededTest
     void recoversBodiesFromADamagedLogWhoseStateCannotBeOpened(long seed) {
         recoverBodiesAroundADamagedChunk(seed, true);
     }
@@ -249,6 +277,15 @@ class StateRepairTest extends Scenario {
 
     @SeededTest
     void keepsTheLastBodiesInTheLogOfANodeThatRepairsItsState(long seed) {
+        recoverBodiesFromARepairingNode(seed, false);
+    }
+
+    @SeededTest
+    void keepsTheLastBodiesOfCancelledPayoutsInTheLogOfANodeThatRepairsItsState(long seed) {
+        recoverBodiesFromARepairingNode(seed, true);
+    }
+
+    private void recoverBodiesFromARepairingNode(long seed, boolean cancelsPayouts) {
         start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
         setBankConnected(false);
         PacketFilter stall =
@@ -262,6 +299,12 @@ class StateRepairTest extends Scenario {
         awaitPromotionAfter(firstPrimary::destroy);
         // The repair then selects none of the stopped nodes as its source.
         cluster.runFor(5_000);
+        // The snapshot then replaces the log, and arrives before the search.
+        PacketFilter catchUp = network.dropPackets(matchTo(eastReplica, MessageCase.FETCH_REPLY).or(matchTo(eastReplica, MessageCase.CHUNK_READ)).and(_ -> cancelsPayouts));
+        if (cancelsPayouts) {
+            keys.forEach(key -> operator.cancelPayout(0, key));
+            keys.forEach(key -> awaitState(key, PayoutState.CANCELLED));
+        }
         eastReplica.damageStore(SimulatedKeyValueStore::damageRandomRow);
         eastReplica.verifyStore();
         cluster.runFor(1_000);
@@ -275,6 +318,10 @@ class StateRepairTest extends Scenario {
         cluster.runFor(3_000);
         keys.forEach(key -> awaitGapStatus(key, GapStatus.UNRESOLVED));
         pages.remove();
+        if (cancelsPayouts) {
+            cluster.runFor(5_000);
+            catchUp.remove();
+        }
 
         keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
     }

@@ -158,21 +158,24 @@ class UnexplainedReceiptTest extends Scenario {
 
     @SeededTest
     void readsOnlyNewPagesUntilTheBankRejectsTheCursor(long seed) {
-        // Without a lag bound, each shard scans once.
-        start(
-                seed,
-                new ClusterConfig()
-                        .setShardCount(3)
-                        .setBankPageSize(2)
-                        .set(Setting.RECEIPT_LAG_BOUND_MS, 0)
-                        .set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
+        assertReadsOnlyNewPages(
+                seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0), 1);
+    }
+
+    @SeededTest
+    void readsOnlyNewPagesAgainAfterTheLagBound(long seed) {
+        assertReadsOnlyNewPages(seed, new ClusterConfig(), 2);
+    }
+
+    private void assertReadsOnlyNewPages(long seed, ClusterConfig config, long scansPerShard) {
+        start(seed, config.setShardCount(3).setBankPageSize(2));
         awaitReceipts(writePayouts(20));
         cluster.runFor(2 * INTERVAL_MS);
         long pageCountBefore = countPath("bank.log-page");
         cluster.getMachines().forEach(Machine::cutPower);
         awaitPromotionAfter(cluster::healAll);
         awaitSignOff();
-        assertThat(countPath("bank.log-page") - pageCountBefore).isBetween(1L, 3L);
+        assertThat(countPath("bank.log-page") - pageCountBefore).isBetween(scansPerShard, 3 * scansPerShard);
 
         bank.expireCursors();
         addForeignReceipt(createRequest());

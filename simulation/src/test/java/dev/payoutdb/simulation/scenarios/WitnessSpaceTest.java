@@ -131,7 +131,7 @@ class WitnessSpaceTest extends Scenario {
         startWithSmallDisks(seed);
         stallReplication();
         operator.setOutboxPaused(0, true);
-        List<String> keys = writeUntilRefused();
+        List<String> keys = writeUntilRefused(500);
 
         operator.setOutboxPaused(0, false);
 
@@ -143,7 +143,7 @@ class WitnessSpaceTest extends Scenario {
         startWithSmallDisks(seed);
         PacketFilter stall = stallReplication();
         operator.setOutboxPaused(0, true);
-        List<String> keys = writeUntilRefused();
+        List<String> keys = writeUntilRefused(500);
         for (Machine witness : cluster.getMachines(ProcessKind.WITNESS)) {
             SimulatedDisk disk = witness.getDisk();
             disk.setCapacityBytes(DISK_BYTES - disk.getUsableBytes() + 290_000);
@@ -182,7 +182,7 @@ class WitnessSpaceTest extends Scenario {
         start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 200_000));
         network.dropPackets(packet ->
                 packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
-        writeUntilRefused();
+        writeUntilRefused(200);
 
         operator.declareSite(Site.WEST, true);
 
@@ -194,7 +194,7 @@ class WitnessSpaceTest extends Scenario {
     void freesFullWitnessesWhenOnlyTheStandbyOfItsRegionIsStalled(long seed) {
         start(seed, createEagerTrimming().set(Setting.WITNESS_CAPACITY_BYTES, 200_000));
         network.dropPackets(packet -> packet.isReplication() && packet.involves(standby.getName()));
-        writeUntilRefused();
+        writeUntilRefused(200);
 
         cluster.runFor(TIMEOUT_MS + OBSERVATION_MS);
 
@@ -210,7 +210,7 @@ class WitnessSpaceTest extends Scenario {
     }
 
     /** Returns the keys that are acknowledged until the witnesses are full. */
-    private List<String> writeUntilRefused() {
+    private List<String> writeUntilRefused(int minKeyCount) {
         List<String> keys = new ArrayList<>();
         while (true) {
             List<PayoutRequest> requests =
@@ -223,7 +223,7 @@ class WitnessSpaceTest extends Scenario {
                     .toList();
             keys.addAll(acknowledged);
             if (acknowledged.size() < requests.size()) {
-                assertThat(keys).hasSizeGreaterThan(200);
+                assertThat(keys).hasSizeGreaterThan(minKeyCount);
                 return keys;
             }
         }

@@ -2,6 +2,7 @@ package dev.payoutdb.server.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.core.proto.EnsembleIdentity;
 import java.nio.file.DirectoryStream;
@@ -36,6 +37,8 @@ class EnsembleFilesTest {
             ensemble.startMembers(TestEnsemble.EAST, TestEnsemble.CENTRAL);
             ensemble.waitUntilConnected(TestEnsemble.EAST, TestEnsemble.CENTRAL);
             ZooKeeperStore store = ensemble.getStore(TestEnsemble.EAST);
+            // A member creates its transaction log at its first write, which may follow its connection.
+            await().atMost(TestEnsemble.TIMEOUT).until(() -> store.readOrCreateEnsembleId().isPresent());
             Path dataDirectory = ensemble.getConfig(TestEnsemble.EAST).dataDirectory();
             EnsembleFiles files = new EnsembleFiles(dataDirectory);
             assertThat(files.findDamage(store, _ -> {})).isEmpty();
