@@ -11,4 +11,4 @@ The process stops, and its next start finds the loss and repairs it from its pee
 
 **Cost.** One `stat` for each fsync, and two a second for each segment.
 
-**Test.** `FileDiskTest.failsOnceAnOpenFileIsDeletedOrReplaced` and `EnsembleFilesTest.reportsADeletedTransactionLog`.
+**Test.** `FileDiskTest.failsOnceAnOpenFileIsDeletedOrReplaced`, `OpenLogTest` and `EnsembleFilesTest.reportsADeletedTransactionLog`.

@@ -95,7 +95,8 @@ class UpgradeIT extends AbstractCommandTest {
                 .filteredOn(shard -> shard.required("outbox_paused").asBoolean())
                 .map(shard -> shard.required("shard").asInt())
                 .containsExactlyInAnyOrderElementsOf(pausedShards);
-        pausedShards.forEach(shard -> runCommand(0, "outbox", "resume", "--shard", shard.toString(), "--reason", "Upgraded"));
+        pausedShards.forEach(
+                shard -> runCommand(0, "outbox", "resume", "--shard", shard.toString(), "--reason", "Upgraded"));
         await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
         assertThat(payRun.output()).contains(" 0 new, 30 replayed");
 

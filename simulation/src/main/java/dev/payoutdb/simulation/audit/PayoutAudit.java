@@ -148,7 +148,10 @@ final class PayoutAudit {
             verify(
                     payout.getState() == PayoutState.PAID
                             && payout.getReceiptId().equals(receipt.getReceiptId())
-                            && (payout.getConflictOpen() || (cluster.getBank().isKeyUnreadable(key) && isReceiptReported(cluster.getBank().getReturnReceiptId(key)))),
+                            && (payout.getConflictOpen()
+                                    || (cluster.getBank().isKeyUnreadable(key)
+                                            && isReceiptReported(
+                                                    cluster.getBank().getReturnReceiptId(key)))),
                     "invalid-return-ignored",
                     "%s",
                     payout);
@@ -183,7 +186,9 @@ final class PayoutAudit {
                         isUncertaintyExplained(logged)
                                 || cluster.getBank()
                                         .isRefusalFinal(logged.getEvidence().getIdempotencyKey())
-                                || cluster.getBank().isRefusalUntrusted(logged.getEvidence().getIdempotencyKey(), findLastOutcomeNanos(logged))
+                                || cluster.getBank()
+                                        .isRefusalUntrusted(
+                                                logged.getEvidence().getIdempotencyKey(), findLastOutcomeNanos(logged))
                                 || isCancellationLost(logged)
                                 || hasPaidSibling(logged)
                                 || withheldAccountIds.contains(
@@ -232,7 +237,8 @@ final class PayoutAudit {
                         .anyMatch(receipt -> receipt.getReceiptId().equals(receiptId))
                 || model.getLedgers().values().stream()
                         .flatMap(ledger -> ledger.getContradictions().stream())
-                        .anyMatch(contradiction -> contradiction.getExplanation().startsWith(prefix));
+                        .anyMatch(
+                                contradiction -> contradiction.getExplanation().startsWith(prefix));
     }
 
     /** The provider's bound permits one resend, unless the bank has a receipt that this cluster did not cause. */

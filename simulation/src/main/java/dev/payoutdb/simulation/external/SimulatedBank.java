@@ -206,7 +206,8 @@ public final class SimulatedBank {
     }
 
     void recordFalseRefusal() {
-        firstFalseRefusalAtNanos = Math.min(firstFalseRefusalAtNanos, world.scheduler().getNowNanos());
+        firstFalseRefusalAtNanos =
+                Math.min(firstFalseRefusalAtNanos, world.scheduler().getNowNanos());
     }
 
     boolean hasUnacceptablePayout(List<PayoutRequest> payouts) {

@@ -297,7 +297,8 @@ class OperatorRequestTest extends Scenario {
         String key = writePayout();
         cluster.runFor(2_000);
         assertThat(bank.findReceipt(key)).isNull();
-        assertThat(readPrimaryStatus(Site.WEST).orElseThrow().getPrimaryStatus().getOutboxPaused()).isTrue();
+        assertThat(readPrimaryStatus(Site.WEST).orElseThrow().getPrimaryStatus().getOutboxPaused())
+                .isTrue();
         performAction(Site.WEST, RESUME);
         awaitReceipts(List.of(key));
     }

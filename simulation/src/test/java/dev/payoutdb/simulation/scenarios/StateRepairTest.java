@@ -181,7 +181,9 @@ class StateRepairTest extends Scenario {
 
     @SeededTest
     void installsNoSnapshotBeforeADamagedChunkOverAStateThatDamageHasSuspended(long seed) {
-        start(seed, new ClusterConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 100).set(Setting.STATE_FLUSH_POSITIONS, 1));
+        start(
+                seed,
+                new ClusterConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 100).set(Setting.STATE_FLUSH_POSITIONS, 1));
         setBankConnected(false);
         network.dropPackets(packet -> packet.isReplication() && !packet.involves(eastReplica.getName()));
         cluster.runFor(1_000);
@@ -199,7 +201,8 @@ class StateRepairTest extends Scenario {
         operator.cancelPayout(0, keys.getFirst());
         runUntil("the cancellation meets the damaged row", eastReplica.getNode().getState()::isReloading);
         // Only the lagging nodes then serve it snapshots.
-        network.dropPackets(packet -> packet.involves(eastReplica.getName()) && packet.involves(firstPrimary.getName()));
+        network.dropPackets(
+                packet -> packet.involves(eastReplica.getName()) && packet.involves(firstPrimary.getName()));
         runUntil("a lagging node offers its snapshot", () -> !pages.isEmpty());
         cluster.runFor(OBSERVATION_MS);
 
@@ -300,7 +303,9 @@ class StateRepairTest extends Scenario {
         // The repair then selects none of the stopped nodes as its source.
         cluster.runFor(5_000);
         // The snapshot then replaces the log, and arrives before the search.
-        PacketFilter catchUp = network.dropPackets(matchTo(eastReplica, MessageCase.FETCH_REPLY).or(matchTo(eastReplica, MessageCase.CHUNK_READ)).and(_ -> cancelsPayouts));
+        PacketFilter catchUp = network.dropPackets(matchTo(eastReplica, MessageCase.FETCH_REPLY)
+                .or(matchTo(eastReplica, MessageCase.CHUNK_READ))
+                .and(_ -> cancelsPayouts));
         if (cancelsPayouts) {
             keys.forEach(key -> operator.cancelPayout(0, key));
             keys.forEach(key -> awaitState(key, PayoutState.CANCELLED));

@@ -159,7 +159,9 @@ class UnexplainedReceiptTest extends Scenario {
     @SeededTest
     void readsOnlyNewPagesUntilTheBankRejectsTheCursor(long seed) {
         assertReadsOnlyNewPages(
-                seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0), 1);
+                seed,
+                new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0),
+                1);
     }
 
     @SeededTest

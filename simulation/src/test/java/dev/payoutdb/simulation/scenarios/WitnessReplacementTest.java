@@ -86,6 +86,8 @@ class WitnessReplacementTest extends Scenario {
         String key = writeInEast();
 
         cluster.getMachines(Site.EAST).forEach(Machine::crash);
+        // They forget the membership too, so only the witness in west has it.
+        getWestNodes().forEach(Scenario::restart);
 
         assertWestWaitsForCurrentFile(key);
     }

@@ -38,7 +38,8 @@ class EnsembleFilesTest {
             ensemble.waitUntilConnected(TestEnsemble.EAST, TestEnsemble.CENTRAL);
             ZooKeeperStore store = ensemble.getStore(TestEnsemble.EAST);
             // A member creates its transaction log at its first write, which may follow its connection.
-            await().atMost(TestEnsemble.TIMEOUT).until(() -> store.readOrCreateEnsembleId().isPresent());
+            await().atMost(TestEnsemble.TIMEOUT)
+                    .until(() -> store.readOrCreateEnsembleId().isPresent());
             Path dataDirectory = ensemble.getConfig(TestEnsemble.EAST).dataDirectory();
             EnsembleFiles files = new EnsembleFiles(dataDirectory);
             assertThat(files.findDamage(store, _ -> {})).isEmpty();

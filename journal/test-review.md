@@ -1,0 +1,72 @@
+# Review of the tests of 0.5.0
+
+A model reviewed every test and check that changed between 0.4.0 and `1c7300a6`. It had written none of them. Each had to be as strict as before, or to
+have changed only with the promised behavior. It also settled the tests that were weakened before 0.4.0. Its own changes have had no second reader.
+
+## Tests that changed after 0.4.0
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `ShardHistory.isRolledBack` | Also covered the epochs between old disks and their detection | **Weaker.** Only tokens needed that, but it also excused `version-reused`, `uncommitted-record-shown` and `reported-records-lost`. Those now excuse only the lost records themselves, which is stricter than in 0.4.0. |
+| `UnexplainedReceiptTest` | Ran with a lag bound of 0 | **Weaker**, because nothing limited the pages at another bound. A second test allows two scans for each shard there. |
+| `UpgradeIT` | Resumed `--all` | **Weaker**, because an upgrade that paused every shard would pass. It now requires exactly the expected shards to be paused. |
+| `WitnessSpaceTest` | Required 200 payouts before the witnesses were full, instead of 500 | **Weaker** for the two older tests, which pass with 500 and have it again. |
+| `IncidentIT` | Restored `east` instead of `central`, in an unrelated commit | **Weaker.** It now restores both. |
+| `RefusalTest.isolatesARejectedPayoutThatReturnsAfterTheLagBound` | A lag bound of 60 s instead of the default 300 s | **Weaker, and not restored.** With the default it needs 1,810 s, and its limit is 1,500 s. Each halving of the rejected request waits for the bound on an idle cluster, and a shorter wait [pays twice](bugs/lagging-lookup-after-refusal.md). |
+| `WitnessReplacementTest.sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness` | Restarts the replacement at its end | Changed behavior: a displaced witness counts again only after a restart. Without it, only the final check of readmissions fails. |
+| `ReadChecker` | Ignores `refusal_count` | As strict. The field is new, and no API shows it. |
+| `BackupIT` | Expects exit code 4 from a lost run's cancellation | Changed behavior, and it also checks the warning. |
+| `stopsSendingTheExpectationToAProviderThatLacksIt` | Expects two `Expect` headers after silence | Stricter: it now checks the first result, and that no body was written. |
+| `MessagePolicyTest` | A gateway relays reads | [Changed behavior](bugs/cancellation-not-relayed.md). A new row keeps a refused case. |
+| `PayRunAudit`, `ResultTransitionsTest` | A failed payout with a conflicting receipt is owed | Changed behavior. Both still compare exactly. |
+| `ForcedScenario`, `OperatorRoutine`, `FailoverIT`, `OperatorCases`, `CancellationTest` | Resume after a forced sign-off | Changed behavior. `batch-before-lost-orders` checks the pause. |
+| `ReconciliationSourceTest` | Puts its uncertain payout into the gap | Changed behavior: older ones are not looked up. `EarlierOutcomeTest` covers them. |
+| `ForcedFailoverTest` | Lets the replies to a registration through | As strict. That message is new, and the survey is still held. |
+| The mock bank sends `Max-Receipt-Lag-Ms`, and simulated clusters have a bound of 1.5 s | | As strict. The bank now hides a false refusal for 1.5 s instead of 0.9 s. Only `RefusalTest` waits out the default. |
+| `FailingBankTest`, `HealthIT`, `ProviderJsonTest`, `SessionTokenTest` | | Stricter or equal. |
+| `PayrollFileTest`, `AccessCases`, the format versions, and moved helpers | | As strict. `InstructionColumnTest` has the date with a two-digit year. |
+
+## Tests that were weakened before 0.4.0
+
+| Test or check | Result |
+|---|---|
+| `servesNoStaleCopyOfAGapAfterAPowerCutLosesItsReplacement` | Exact again: the ledger must list that payout. Its first expectation, an empty ledger, cannot be met. The state has [copied records too](catch-up.md#the-replay-point), so only the journal proves a delivery, and the power cut precedes its fsync. Omitting the payout would mean omitting real gaps. |
+| `refusesAPauseThatARouterHeldDuringALaterResume` | Its successor requires that the late pause is acknowledged, holds payouts until a resume, and now also that the status shows it. |
+| Cancellations that a restore discarded | No longer excused in random runs, where the operator repeats them. |
+| Every refused key after one false refusal | Narrowed: the key's last request must be the refused one, and its batch must have closed after the first false refusal. |
+| An unreadable return without a key | Narrowed: a shard must have committed it as an unexplained receipt or a contradiction. |
+| `ObservedLogStore` | Kept. It withdraws only a copy that the checker had credited without reading it, and that was already damaged. |
+| `DataLossBudget` | Kept. Seed 39659 destroyed every copy of a shard, and 3068599 left two empty witnesses. The guarantees cover neither. |
+| `ReadPropertyTest` | Also runs its eight seeds through `SharedConnections` with batching on, with the same limits. |
+| `HealthIT` | The summary must now match the payout's own state. `RefusalTest` fixes the timing that this test cannot. |
+| `tryWrite` | Kept. It repeats only what was certainly not committed, within the timeout for which one write used to wait. |
+| The automatic return is off in scripted process tests | Kept, because they name their primary. It is on in every simulation, `ChaosIT`, `HealthIT` and `RoleChangeIT`. |
+| Seeds 1671, 29256 and 81398 | Each has a scripted test, which fails with the mutant `closed-entry-bodies`, `older-ledger-searches` or `suspended-state-snapshot`. |
+
+The first test for 1671 passed without its fix: the node caught up before its snapshot arrived, and so kept its log.
+
+## Mutants
+
+Seventeen edits in `tools/mutations.toml` seemed to name text that no longer existed. They differ only in white space, which the tool ignores, and the scripted tests catch
+all 14 of their mutants. There are 23 new mutants. To save time, each ran only against the test classes that should catch it. Three survived at first:
+
+| Mutant | Why | Now |
+|---|---|---|
+| `witness-membership-ahead` | In `sealsNoReplacedWitnessAfterTheCoordinatorsHaveLostTheMembership`, the nodes still remembered the membership. | They restart, and the mutant loses a commit. |
+| `refusal-later-key` | The later payout was always among the first lookup's control keys, which another rule checks. | `verifiesNoRefusalByALaterRequestThatTheBankDoesNotShowYet`, in which the mutant pays twice. |
+| `replacement-of-write-off` | Only `ReplacementRulesTest` covers it. | The tool also runs the state machine's unit tests. |
+
+## Tests that had never been seen to fail
+
+Each part of these fixes was removed by itself, and the named test failed.
+
+| Bug | Removed | Failing test |
+|---|---|---|
+| [Silence as health](bugs/silence-counted-as-health.md) | The stalled disk's condition; its use for coordinators, and for the standby; the waiting coordinator's condition | `ProcessConditionsTest`, `AssessmentTest`, `HealthIT` |
+| [A renamed witness](bugs/renamed-witness-never-used.md) | The move of the link | `WitnessReplacementTest` |
+| [A deleted journal](bugs/deleted-journal-file.md) | The check at an fsync, of all files, and of ZooKeeper's log; its timer | `FileDiskTest`, `EnsembleFilesTest`; `OpenLogTest`, which is new |
+| [ZooKeeper's certificates](bugs/zookeeper-certificate-expiry-unreported.md) | Their gauges | `HealthIT`. The gateway's client certificate still has no test. |
+| [Coordinator recovery](bugs/coordinator-recovery.md) | The survivor's admission, the formatted flag, and each of the three refusals of a new order | `EnsembleAdmissionTest`, `EnsembleFilesTest`, `DeploymentCommandsTest` |
+
+`reportsADeletedTransactionLog` also failed once under an unrelated change. It deleted the logs as soon as the member was connected, which can precede the first
+transaction. It now writes first.
