@@ -1,5 +1,9 @@
 package dev.payoutdb.simulation.scenarios;
 
+import java.util.ArrayList;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
@@ -261,6 +265,30 @@ class RefusalTest extends Scenario {
 
         cluster.runUntil("the payout is left to an operator", 1_500_000, () -> bank.isRefusalFinal(keys.getFirst()));
         awaitReceipts(keys.subList(1, keys.size()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "100, true", "148, true", "149, true", "100, false", "148, false"})
+    void paysTheValidPayoutsOfARejectedRequestOnAnIdleCluster(int rejectedIndex, boolean declaresStatuses) {
+        startWithDefaultLagBound(new ClusterConfig());
+        if (declaresStatuses) {
+            Topology topology = TopologyEdits.setProvider(
+                    cluster.getTopology(),
+                    new ProviderSpec(cluster.getTopology().getProvider().id(), List.of(), List.of(), List.of(422)));
+            cluster.getMachines().forEach(machine -> machine.setTopology(topology));
+            cluster.runFor(OBSERVATION_MS);
+        }
+        setBankConnected(false);
+        List<String> keys = new ArrayList<>(writePayouts(150));
+        bank.rejectPayout(keys.remove(rejectedIndex));
+        setBankConnected(true);
+
+        // Without not_processed_statuses the first refusal is unexpected, so no later request follows it.
+        cluster.runFor(declaresStatuses ? 0 : Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
+
+        awaitReceipts(keys);
+        bank.acceptAllPayouts();
+        cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
     }
 
     private void startWithDefaultLagBound(ClusterConfig config) {

@@ -44,6 +44,7 @@ public final class Outbox implements StateListener {
     private final RefusalVerifier refusals;
     private boolean draining;
     private boolean started;
+    private int unappliedMultiPayoutBatchCount;
     private final CoalescingTimer scanTimer;
 
     public Outbox(ShardContext context, Scope scope, CommitLog commitLog, Supplier<String> providerInForce) {
@@ -142,14 +143,33 @@ public final class Outbox implements StateListener {
                 && sizeLimit.takePermit(context.getMonotonicMs())) {
             Pull pull = puller.held.getFirst().request().getPull();
             int limit = isFull ? 1 : Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts());
-            List<String> keys = pull.getRecovering() ? queue.reserveLeastRefused(limit) : queue.reserve(limit);
+            // The last payout of a burst follows the others, because only a later request verifies a refusal promptly.
+            boolean defersLastPayout = !pull.getRecovering() && refusals.expectsRefusals();
+            List<String> keys = pull.getRecovering()
+                    ? queue.reserveLeastRefused(limit)
+                    : queue.reserve(defersLastPayout ? limit + 1 : limit);
             if (keys.isEmpty()) {
                 continueScanLater();
                 return;
             }
+            if (defersLastPayout && (keys.size() > 1 || hasUnansweredBatch())) {
+                queue.cancelReservation(keys.removeLast());
+                if (keys.isEmpty()) {
+                    return;
+                }
+            }
             commitBatch(puller, puller.held.removeFirst(), keys);
             puller = pullers.findNextSender(providerInForce.get());
         }
+    }
+
+    /** Returns whether the bank may still refuse a batch of several payouts. An overdue batch delays nothing. */
+    private boolean hasUnansweredBatch() {
+        return unappliedMultiPayoutBatchCount > 0
+                || state.getOpenBatches().entrySet().stream()
+                        .anyMatch(open -> open.getValue().getBatch().getIdempotencyKeysCount() > 1
+                                && !open.getValue().getOverdue()
+                                && !refusals.isVerifying(open.getKey()));
     }
 
     /** Goes on with a backlog that has a long run of payouts that cannot be sent. */
@@ -171,7 +191,9 @@ public final class Outbox implements StateListener {
                         .addAllRecorders(request.getPull().getRecordersList())
                         .setSendDeadlineMs(request.getPull().getSendDeadlineMs())
                         .addAllIdempotencyKeys(keys)));
+        unappliedMultiPayoutBatchCount += keys.size() > 1 ? 1 : 0;
         commitLog.awaitApplied(position, () -> {
+            unappliedMultiPayoutBatchCount -= keys.size() > 1 ? 1 : 0;
             puller.unappliedSequences.remove(pull.getSequence());
             StoredBatch batch = state.getOpenBatches().get(position);
             List<String> members = batch == null ? List.of() : batch.getBatch().getIdempotencyKeysList();

@@ -64,6 +64,9 @@ final class RefusalVerifier {
     private static final long PROBE_INTERVAL_MS = 1_000;
     private static final long MIN_REPORTED_WAIT_MS = 5_000;
 
+    /** Further refusals are expected for this long after the last one was verified. */
+    private static final long REFUSAL_EXPECTATION_MS = 60_000;
+
     /** The verification of one batch. */
     private static final class Check {
         final long position;
@@ -117,6 +120,7 @@ final class RefusalVerifier {
 
     private long appendedFalseRefusalVersion;
     private long nextProbeAtMs = Long.MIN_VALUE;
+    private long expectsRefusalsUntilMs = Long.MIN_VALUE;
     private int failedLookupCount;
     private boolean roundRunning;
 
@@ -135,6 +139,17 @@ final class RefusalVerifier {
                 || state.getOpenBatches()
                         .getOrDefault(position, StoredBatch.getDefaultInstance())
                         .hasRefusal();
+    }
+
+    /** Returns whether the receipt of a batch that is appended now counts as later than the refusal at {@code position}. */
+    boolean isVerifying(long position) {
+        return checks.containsKey(position);
+    }
+
+    /** Returns whether the provider has {@code not_processed_statuses}, or has refused a batch recently. */
+    boolean expectsRefusals() {
+        return context.getMonotonicMs() < expectsRefusalsUntilMs
+                || !context.getTopology().getProvider().notProcessedStatuses().isEmpty();
     }
 
     void appendRefusal(long position, Refusal refusal) {
@@ -239,7 +254,7 @@ final class RefusalVerifier {
                     "shard " + context.shard(),
                     "The bank refused %d payouts, and may show their receipts late. They are uncertain for up to %d s more."
                             .formatted(countPayouts(waiting), Math.ceilDiv(remainingMs, 1_000)),
-                    "Wait, and do not resolve them. They are sent again by themselves. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
+                    "Wait, and do not resolve them. They are sent again by themselves, and sooner if the bank accepts a later payout. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
         }
     }
 
@@ -265,6 +280,7 @@ final class RefusalVerifier {
                                 areRefusalsTrusted() ? nowMs + delayMs : nowMs));
             }
         });
+        expectsRefusalsUntilMs = checks.isEmpty() ? expectsRefusalsUntilMs : nowMs + REFUSAL_EXPECTATION_MS;
         if (roundRunning || !state.getLedgers().isHistoryComplete()) {
             return;
         }

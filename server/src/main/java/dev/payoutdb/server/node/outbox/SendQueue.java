@@ -204,6 +204,15 @@ final class SendQueue implements StateListener {
         }
     }
 
+    /** Makes the reserved {@code key} the next payout. One that is not applied yet joins the queue when it is. */
+    void cancelReservation(String key) {
+        reservedKeys.remove(key);
+        StoredPayoutOrBuilder payout = state.findPayoutView(key);
+        if (payout != null) {
+            fresh.addFirst(new IndexEntry(payout.getCommitPosition(), key));
+        }
+    }
+
     /**
      * Ends the reservation of a batch that has been applied.
      *
