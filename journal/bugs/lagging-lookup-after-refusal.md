@@ -22,8 +22,8 @@ Without such a request the batch waits for the [lag bound](../receipt-lag.md).
 The longer wait had two side effects. A gateway forgot a rejected request after 10 s, so its payouts would have been sent unsplit for ever; it now keeps
 inactive entries. And a shard with `max_in_flight_payouts` refused payouts formed no batch, so no later request could exist; it now sends one payout as a probe.
 
-**Cost.** Under load, a refused payout waits about 2 s instead of 1 s, with a second lookup. The last refused request of a burst waits 5 minutes, unless the bank states a lower bound. On an idle cluster, so does
-each round that isolates a rejected payout.
+**Cost.** Under load, a refused payout waits about 2 s instead of 1 s, with a second lookup. The last refused request of a burst waits 5 minutes, unless the bank states a lower bound. On an idle cluster, so did
+each round that isolates a rejected payout, until [a later fix](rejected-payout-holds-its-request.md).
 
 **Test.** `RefusalTest.paysAFalselyRefusedPayoutOnceAtALaggingBank`, `resendsOnceALaterRequestIsVisible`, `resendsAfterTheLagBoundWithoutALaterRequest` and
 `isolatesARejectedPayoutThatReturnsAfterTheLagBound`. The random simulation now refuses falsely with any lag up to its bound.

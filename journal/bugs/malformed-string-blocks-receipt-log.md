@@ -13,7 +13,7 @@ and nonstandard numbers. An entry whose key, account, receipt IDs or `replaces` 
 it would name another payout. Damage in an amount or a bank number fails the match as before.
 
 **Not built.** Splitting a page into entries by its brackets. After an unescaped quote or a missing bracket nobody can tell where an entry ends, and a
-skipped entry would count as a missing receipt. Such a page still fails, and `status` reports the unread log.
+skipped entry would count as a missing receipt. A [later fix](broken-entry-blocks-receipt-log.md) reads such a page.
 
 **Cost.** None for a valid reply. A malformed one is parsed twice.
 

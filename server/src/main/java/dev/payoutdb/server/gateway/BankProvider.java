@@ -106,6 +106,33 @@ public interface BankProvider extends AutoCloseable {
     }
 
     /**
+     * Builds a return that does not echo its payout.
+     *
+     * @param idempotencyKey empty if the record has none, so that every shard searches for {@code returnedReceiptId}
+     * @param isWhole true only if no field of the record could state an amount. Any other return is a conflict.
+     */
+    static Receipt createReturnWithoutEcho(
+            String idempotencyKey, String receiptId, String returnedReceiptId, String code, boolean isWhole) {
+        checkArgument(!returnedReceiptId.isEmpty(), "returnedReceiptId must not be empty");
+        String reason = "it returns receipt_id=%s, and has no readable echo of the payout".formatted(returnedReceiptId);
+        return createInvalidReceipt(idempotencyKey, receiptId, false, reason).toBuilder()
+                .setReturnedReceiptId(returnedReceiptId)
+                .setCode(code)
+                .setLacksAmount(isWhole)
+                .build();
+    }
+
+    /** Returns the result of a submission whose reply had {@code receipts}. An invalid one makes it unknown. */
+    static SubmitResult createAnswer(List<Receipt> receipts) {
+        for (Receipt receipt : receipts) {
+            if (!receipt.getInvalidReason().isEmpty()) {
+                return new SubmitResult.Unknown("The reply has an invalid receipt: " + receipt.getInvalidReason());
+            }
+        }
+        return new SubmitResult.Answered(receipts);
+    }
+
+    /**
      * Builds the stand-in for a record of a lookup or of the log that cannot be read as a receipt.
      *
      * @param idempotencyKey empty if it is unreadable too, as is {@code receiptId}

@@ -211,14 +211,13 @@ final class BatchSender {
 
     /** Abandons and reports the queued batches that can no longer be sent. */
     void removeUnsendableBatches() {
-        long nowNanos = environment.loop().nanoTime();
         int requestSize = getMaxRequestSize();
         for (Iterator<Batch> batches = queue.iterator(); batches.hasNext(); ) {
             Batch batch = batches.next();
             String reason;
             if (!getTable(batch).isQueued(batch.pull().getSequence())) {
                 reason = "fenced";
-            } else if (batch.pull().isExpired(nowNanos)) {
+            } else if (batch.pull().isExpired(environment.loop())) {
                 reason = "deadline";
             } else if (requestSize == 0) {
                 reason = "circuit_open";
@@ -248,13 +247,13 @@ final class BatchSender {
             Batch batch = batches.next();
             boolean isIsolated = rejectedPayouts.getMaxBatchSize(batch) != RejectedPayouts.NO_LIMIT;
             if (bodies.size() + batch.getPayoutCount() <= requestSize
-                    && !batch.pull().isExpired(nowNanos)
+                    && !batch.pull().isExpired(environment.loop())
                     && (members.isEmpty() || (!isIsolated && batch.hasSameRecorders(members.getFirst())))
                     && getTable(batch).selectBatch(batch.pull().getSequence())) {
                 batches.remove();
                 members.add(batch);
                 bodies.addAll(batch.bodies());
-                timeoutNanos = Math.min(timeoutNanos, batch.pull().deadlineNanos() - nowNanos);
+                timeoutNanos = Math.min(timeoutNanos, batch.pull().getRemainingNanos(environment.loop()));
                 byteCount += batch.getByteCount();
                 if (isIsolated) {
                     break;

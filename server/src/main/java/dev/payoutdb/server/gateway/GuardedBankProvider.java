@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.util.List;
@@ -13,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +93,7 @@ final class GuardedBankProvider implements BankProvider {
     public String getUnreadyReason() {
         StringBuilder reason = new StringBuilder();
         runGuarded(() -> reason.append(adapter.getUnreadyReason()), reason::append);
-        return reason.toString();
+        return maskError(reason);
     }
 
     @Override
@@ -141,15 +144,39 @@ final class GuardedBankProvider implements BankProvider {
     }
 
     private static SubmitResult copySubmitResult(SubmitResult result) {
-        return result instanceof SubmitResult.Answered answer
-                ? new SubmitResult.Answered(List.copyOf(answer.receipts()))
-                : result;
+        return switch (result) {
+            case SubmitResult.Answered answer -> BankProvider.createAnswer(copyReceipts(answer.receipts()));
+            case SubmitResult.Throttled _ -> result;
+            case SubmitResult.Rejected rejected ->
+                new SubmitResult.Rejected(maskError(rejected.reason()), rejected.mayConcernOnePayout());
+            case SubmitResult.NotWritten unwritten -> new SubmitResult.NotWritten(maskError(unwritten.reason()));
+            case SubmitResult.Unknown unknown -> new SubmitResult.Unknown(maskError(unknown.reason()));
+        };
     }
 
     private static ReadResult copyReadResult(ReadResult result) {
-        return result instanceof ReadResult.Page page
-                ? new ReadResult.Page(List.copyOf(page.receipts()), Strings.nullToEmpty(page.nextCursor()))
-                : result;
+        return switch (result) {
+            case ReadResult.Page page ->
+                new ReadResult.Page(copyReceipts(page.receipts()), Strings.nullToEmpty(page.nextCursor()));
+            case ReadResult.Throttled _ -> result;
+            case ReadResult.Failed failed -> new ReadResult.Failed(maskError(failed.reason()));
+        };
+    }
+
+    private static List<Receipt> copyReceipts(List<Receipt> receipts) {
+        return receipts.stream()
+                .map(receipt -> receipt.getInvalidReason().isEmpty()
+                        ? receipt
+                        : receipt.toBuilder()
+                                .setInvalidReason(maskError(receipt.getInvalidReason()))
+                                .build())
+                .toList();
+    }
+
+    /** The result is never empty, because an empty reason would make an invalid receipt valid. */
+    private static String maskError(@Nullable Object error) {
+        String masked = ErrorTexts.maskError(String.valueOf(error));
+        return masked.isEmpty() ? "The adapter gave no reason" : masked;
     }
 
     private static ReadResult copyLookupResult(ReadResult result) {
@@ -173,7 +200,12 @@ final class GuardedBankProvider implements BankProvider {
         Throwables.throwIfInstanceOf(defect, OutOfMemoryError.class);
         if (loop.monotonicMillis() >= nextLogAtMs) {
             nextLogAtMs = loop.monotonicMillis() + LOG_INTERVAL_MS;
-            LOG.error("The bank adapter has a defect", defect);
+            LOG.error(
+                    "The bank adapter has a defect: {}",
+                    Throwables.getStackTraceAsString(defect)
+                            .lines()
+                            .map(line -> line.startsWith("\tat ") ? line : maskError(line))
+                            .collect(Collectors.joining("\n")));
         }
     }
 
@@ -196,7 +228,7 @@ final class GuardedBankProvider implements BankProvider {
         }
 
         void runStep(Runnable step) {
-            runGuarded(step, defect -> deliverResult(createFailure.apply("The adapter failed: " + defect)));
+            runGuarded(step, defect -> deliverResult(createFailure.apply("The adapter failed: " + maskError(defect))));
         }
 
         @Override

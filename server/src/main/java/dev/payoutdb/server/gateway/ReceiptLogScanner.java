@@ -45,6 +45,8 @@ final class ReceiptLogScanner {
     /** The longest wait of one read for the scans behind it. */
     private static final long MAX_YIELD_MS = 1_000;
 
+    private static final long MIN_RESTART_INTERVAL_MS = 2_000;
+
     private static final int MAX_WAITING_READS = 1_024;
 
     /** {@code sequence} counts the reads in the order of their arrival. */
@@ -69,6 +71,7 @@ final class ReceiptLogScanner {
     private final RequestLimiter limiter;
     private final BatchSender sender;
     private final Map<Integer, IdentifiedScan> scansByShard = new TreeMap<>();
+    private final Map<Integer, Long> restartTimesMsByShard = new TreeMap<>();
     private final List<WaitingRead> waitingReads = new ArrayList<>();
     /** Newest first. */
     private final Deque<CachedPage> cachedPages = new ArrayDeque<>();
@@ -203,12 +206,16 @@ final class ReceiptLogScanner {
         });
     }
 
+    /** A provider that rejects every cursor would otherwise have its first page read without pause, and report nothing. */
     private void restartScan(WaitingRead waiting) {
-        enqueue(
-                waiting.shard(),
-                waiting.read().toBuilder().clearCursor().build(),
-                environment.loop().monotonicMillis(),
-                waiting.onPage());
+        long nowMs = environment.loop().monotonicMillis();
+        Long restartedAtMs = restartTimesMsByShard.get(waiting.shard());
+        if (restartedAtMs != null && nowMs - restartedAtMs < MIN_RESTART_INTERVAL_MS) {
+            waiting.onPage().accept(ReceiptLookupQueue.FAILED_PAGE);
+            return;
+        }
+        restartTimesMsByShard.put(waiting.shard(), nowMs);
+        enqueue(waiting.shard(), waiting.read().toBuilder().clearCursor().build(), nowMs, waiting.onPage());
     }
 
     private void completeFetch(ReceiptLogPage page, long readSequence) {

@@ -130,11 +130,7 @@ final class ShardPuller {
 
     /** Returns whether the primary may still answer a pull with a batch. */
     boolean isAwaitingHandover() {
-        return !openPulls.isEmpty()
-                && !openPulls
-                        .lastEntry()
-                        .getValue()
-                        .isExpired(environment.loop().nanoTime());
+        return !openPulls.isEmpty() && !openPulls.lastEntry().getValue().isExpired(environment.loop());
     }
 
     /** Reports a batch that was refused or abandoned. */
@@ -170,7 +166,7 @@ final class ShardPuller {
     void checkTimeouts(long nowMs) {
         long nowNanos = environment.loop().nanoTime();
         boolean unanswered = primary.isEmpty();
-        while (!openPulls.isEmpty() && openPulls.firstEntry().getValue().isExpired(nowNanos)) {
+        while (!openPulls.isEmpty() && openPulls.firstEntry().getValue().isExpired(environment.loop())) {
             recordHandover(openPulls.firstEntry().getValue(), true);
             // If only the handover was lost, the primary's query would be lost too.
             reportPull(openPulls.firstEntry().getValue().id());
@@ -237,6 +233,8 @@ final class ShardPuller {
                         openPulls.size() + 1,
                         nowNanos,
                         deadlineNanos,
+                        // The wall clock is rounded down, and must not end the pull before the monotonic one does.
+                        environment.loop().currentTimeMillis() + deadlineMs + 1,
                         recorders.getSelected()));
         nextPullAtMs = nowMs + (backlog ? BACKLOG_PULL_INTERVAL_MS : PULL_INTERVAL_MS);
         Pull.Builder pull = template.toBuilder()

@@ -184,9 +184,9 @@ final class WriteGrants {
         }
 
         private boolean isSendable() {
-            long nowNanos = environment.loop().nanoTime();
             return pulls.stream()
-                            .allMatch(pull -> getTable(pull).isQueued(pull.getSequence()) && !pull.isExpired(nowNanos))
+                            .allMatch(pull ->
+                                    getTable(pull).isQueued(pull.getSequence()) && !pull.isExpired(environment.loop()))
                     && recorders.stream().skip(grantCount).allMatch(directory::isAvailable);
         }
 

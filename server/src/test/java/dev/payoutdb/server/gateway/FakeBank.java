@@ -35,6 +35,7 @@ final class FakeBank implements BankProvider {
     int lookupCount;
     boolean ready = true;
     boolean failsReads;
+    boolean rejectsCursors;
     long latencyMs = 40;
     int logPageSize = 100;
     int logReadCount;
@@ -104,6 +105,10 @@ final class FakeBank implements BankProvider {
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
         logReadCount++;
+        if (rejectsCursors && !cursor.isEmpty()) {
+            loop.schedule(latencyMs, () -> onResult.accept(ReadResult.Failed.CURSOR_REJECTED));
+            return;
+        }
         int start = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
         int end = Math.min(receipts.size(), start + logPageSize);
         answerRead(List.copyOf(receipts.subList(start, end)), end < receipts.size() ? "" + end : "", onResult);

@@ -117,6 +117,14 @@ class GatewayTest {
     }
 
     @Test
+    void writesNothingAfterASuspensionBeyondTheSendDeadline() {
+        fixture.handOver(pull, 7, 0, "a");
+        loop.suspend(5_000);
+        assertNothingArrives();
+        assertThat(takeReportedStates(pull)).containsExactly(ABANDONED);
+    }
+
+    @Test
     void answersWritingWhileTheRequestIsInFlight() {
         fixture.handOver(pull, 7, 0, "a");
         loop.advance(10);

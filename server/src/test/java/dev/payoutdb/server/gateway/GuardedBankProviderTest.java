@@ -40,7 +40,7 @@ class GuardedBankProviderTest {
         @Override
         public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
             submissionCount++;
-            onResult.accept(new SubmitResult.Unknown("HTTP status 504"));
+            onResult.accept(new SubmitResult.Unknown("HTTP status 504 for 756.1234.5678.97"));
         }
 
         @Override
@@ -56,7 +56,12 @@ class GuardedBankProviderTest {
 
         @Override
         public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-            throwUndeclared(new IOException("reset"));
+            throwUndeclared(new IOException("reset at jane.doe@examplebank"));
+        }
+
+        @Override
+        public String getUnreadyReason() {
+            return "Account 000123456789 is closed";
         }
     }
 
@@ -103,6 +108,17 @@ class GuardedBankProviderTest {
                         CONFIGURED_LIMITS,
                         loop))
                 .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void masksAccountNumbersInTheAdaptersErrors() {
+        List<Object> errors = new ArrayList<>(List.of(provider.getUnreadyReason()));
+        provider.submit(List.of(GatewayFixture.createBody("key")), Long.MAX_VALUE, errors::add);
+        provider.readReceiptLog("", errors::add);
+        loop.advance(10);
+
+        assertThat(errors).hasSize(3).allMatch(error -> error.toString().contains("****"));
+        assertThat(errors.toString()).doesNotContain("5678", "jane");
     }
 
     @Test

@@ -14,6 +14,7 @@ public final class ManualLoop implements EventLoop {
     /** Negative, because the origin of a monotonic clock is arbitrary. */
     private long nowMs = -1_000_000;
 
+    private long suspendedMs;
     private long taskCount;
 
     public void advance(long durationMs) {
@@ -31,6 +32,11 @@ public final class ManualLoop implements EventLoop {
         nowMs += durationMs;
     }
 
+    /** Moves only the wall clock, as a suspension of the host does. */
+    void suspend(long durationMs) {
+        suspendedMs += durationMs;
+    }
+
     @Override
     public long nanoTime() {
         return nowMs * 1_000_000;
@@ -38,7 +44,7 @@ public final class ManualLoop implements EventLoop {
 
     @Override
     public long currentTimeMillis() {
-        return nowMs;
+        return nowMs + suspendedMs;
     }
 
     @Override

@@ -223,6 +223,17 @@ class ReceiptReadTest {
     }
 
     @Test
+    void failsAScanWhoseCursorIsRejectedAgainAfterItsRestart() {
+        IntStream.range(0, 3 * bank.logPageSize)
+                .forEach(index -> bank.recordArrival(GatewayFixture.createBody("k" + index)));
+        bank.rejectsCursors = true;
+        PagedRead scan = new PagedRead(0, SCAN);
+        fixture.loop.advance(10_000);
+        assertThat(scan.failed).isTrue();
+        assertThat(bank.logReadCount).isLessThan(10);
+    }
+
+    @Test
     void scanYieldsToSubmissionsWithoutStarving() {
         PagedRead scan = startScanBesideSubmissions(SCAN, 50_000);
         fixture.loop.advance(10_000);

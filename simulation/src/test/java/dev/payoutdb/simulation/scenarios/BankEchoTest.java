@@ -127,6 +127,21 @@ class BankEchoTest extends ForcedScenario {
         requests.forEach(request -> awaitPayout(request.getIdempotencyKey(), StoredPayout::getConflictOpen));
     }
 
+    /** The same comparison follows the upgrade. No periodic read finds the return here. */
+    @Test
+    void appliesAKeylessReturnThatOnlyTheComparisonOfTheWholeLogReads() {
+        start(SEED);
+        String key = writePayout();
+        awaitState(key, PayoutState.PAID);
+        network.dropPackets(
+                packet -> packet.envelope().getReceiptRead().getScan().getPeriodic());
+        bank.addLogEntry(createReturnWithoutEcho(key).build());
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        awaitPayout(key, StoredPayout::hasBankReturn);
+    }
+
     @Test
     void appliesAReturnWithoutAnEchoToThePayoutOfItsReceipt() {
         start(SEED, new ClusterConfig().setShardCount(2).setBankPageSize(2));

@@ -1,9 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import java.util.ArrayList;
-import dev.payoutdb.core.topology.Topology;
-import dev.payoutdb.core.topology.ProviderSpec;
-import dev.payoutdb.simulation.cluster.TopologyEdits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
@@ -11,13 +7,17 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -255,9 +255,13 @@ class RefusalTest extends Scenario {
         awaitState(key, PayoutState.PAID);
     }
 
-    @Test
-    void isolatesARejectedPayoutThatReturnsAfterTheLagBound() {
-        start(2, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 60_000));
+    @ParameterizedTest
+    @CsvSource({"60000, false", "300000, true"})
+    void isolatesARejectedPayoutThatReturnsAfterTheLagBound(long lagBoundMs, boolean declaresStatuses) {
+        start(2, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs));
+        if (declaresStatuses) {
+            declareNotProcessedStatus();
+        }
         setBankConnected(false);
         List<String> keys = writePayouts(30);
         bank.rejectPayout(keys.getFirst());
@@ -272,11 +276,7 @@ class RefusalTest extends Scenario {
     void paysTheValidPayoutsOfARejectedRequestOnAnIdleCluster(int rejectedIndex, boolean declaresStatuses) {
         startWithDefaultLagBound(new ClusterConfig());
         if (declaresStatuses) {
-            Topology topology = TopologyEdits.setProvider(
-                    cluster.getTopology(),
-                    new ProviderSpec(cluster.getTopology().getProvider().id(), List.of(), List.of(), List.of(422)));
-            cluster.getMachines().forEach(machine -> machine.setTopology(topology));
-            cluster.runFor(OBSERVATION_MS);
+            declareNotProcessedStatus();
         }
         setBankConnected(false);
         List<String> keys = new ArrayList<>(writePayouts(150));
@@ -289,6 +289,14 @@ class RefusalTest extends Scenario {
         awaitReceipts(keys);
         bank.acceptAllPayouts();
         cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
+    }
+
+    private void declareNotProcessedStatus() {
+        Topology topology = TopologyEdits.setProvider(
+                cluster.getTopology(),
+                new ProviderSpec(cluster.getTopology().getProvider().id(), List.of(), List.of(), List.of(422)));
+        cluster.getMachines().forEach(machine -> machine.setTopology(topology));
+        cluster.runFor(OBSERVATION_MS);
     }
 
     private void startWithDefaultLagBound(ClusterConfig config) {

@@ -12,17 +12,26 @@ import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.MetadataEntry;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
+import dev.payoutdb.server.gateway.BankProviderConfig;
+import dev.payoutdb.server.gateway.BankProviderFactory;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -184,12 +193,13 @@ class HttpBankProviderTest extends AdapterFixture {
         }
     }
 
-    @Test
-    void isNotReadyWhileAWebApplicationAnswersEveryGet() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"<html>Portal</html>", "{\"status\": \"ok\"}"})
+    void isNotReadyWhileAWebApplicationAnswersEveryGet(String page) throws IOException {
         AtomicInteger probeCount = new AtomicInteger();
         HttpServer site = startServer(exchange -> {
             probeCount.incrementAndGet();
-            sendText(exchange, 200, "<html>Portal</html>");
+            sendText(exchange, 200, page);
         });
         try (BankProvider misconfigured = openAdapter(site.getAddress().getPort(), TOKEN)) {
             await().until(() -> probeCount.get() >= 3);
@@ -226,7 +236,10 @@ class HttpBankProviderTest extends AdapterFixture {
     void masksEveryFormOfAccountNumberInAnError(String accountNumber) throws Exception {
         HttpServer bank = startServer(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
-            sendText(exchange, isSubmission ? 422 : 200, isSubmission ? "No account " + accountNumber : "{}");
+            sendText(
+                    exchange,
+                    isSubmission ? 422 : 200,
+                    isSubmission ? "No account " + accountNumber : "{\"data\": []}");
         });
         try {
             replaceAdapter(bank.getAddress().getPort());
@@ -279,6 +292,49 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     @Test
+    void restoresTheRequestSizeAfterA413ThatIsNotProcessed() throws Exception {
+        HttpServer bank = startServer(exchange -> {
+            boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
+            exchange.sendResponseHeaders(isSubmission ? 413 : 200, -1);
+            exchange.close();
+        });
+        BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
+        EventLoop loop = (EventLoop) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {EventLoop.class}, (_, method, arguments) -> {
+                    switch (method.getName()) {
+                        case "execute" -> ((Runnable) arguments[0]).run();
+                        case "schedule" -> timers.add((Runnable) arguments[1]);
+                        default -> {
+                            return method.getName().equals("nanoTime") ? System.nanoTime() : System.currentTimeMillis();
+                        }
+                    }
+                    return (Cancellable) () -> {};
+                });
+        try {
+            adapter.close();
+            adapter = BankProviderFactory.openProvider(
+                    new BankProviderConfig(
+                            "http",
+                            URI.create("http://127.0.0.1:" + bank.getAddress().getPort()),
+                            TOKEN,
+                            new BankProvider.Limits(10, 0),
+                            Set.of(413),
+                            false,
+                            BankProviderConfig.Connection.DIRECT),
+                    loop);
+            assertThat(submitPayouts(createBodies(8), 10_000)).isInstanceOf(SubmitResult.Rejected.class);
+            List<Integer> sizes = new ArrayList<>(List.of(adapter.getLimits().maxPayoutsPerRequest()));
+            while (!timers.isEmpty()) {
+                timers.remove().run();
+                sizes.add(adapter.getLimits().maxPayoutsPerRequest());
+            }
+            assertThat(sizes).containsExactly(4, 8, 10);
+        } finally {
+            bank.stop(0);
+        }
+    }
+
+    @Test
     void keepsTheHalvedSizeAfterA413WithinTheStatedSize() throws Exception {
         HttpServer bank = startServer(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
@@ -316,6 +372,7 @@ class HttpBankProviderTest extends AdapterFixture {
             String path = exchange.getRequestURI().getPath();
             boolean hasBody = exchange.getRequestBody().readAllBytes().length > 0;
             arrivalCount.addAndGet(hasBody && path.equals("/v1/submissions") ? 1 : 0);
+            exchange.getResponseHeaders().add("Max-Payouts-Per-Request", "1000");
             exchange.sendResponseHeaders(200, 0);
             try (exchange) {
                 // Ends far above every limit, so that an adapter without one fails this test and not the JVM.

@@ -137,7 +137,7 @@ final class SocketBank implements AutoCloseable {
                 return;
             }
         }
-        writeReply(socket, 200, "{\"receipts\": []}");
+        writeReply(socket, 200, bodyLength == 0 ? "" : "{\"receipts\": []}");
     }
 
     private static List<String> readHeaders(BufferedReader input) throws IOException {

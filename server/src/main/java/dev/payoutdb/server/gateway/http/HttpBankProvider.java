@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
@@ -31,6 +32,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,6 +59,8 @@ public final class HttpBankProvider implements BankProvider {
     /** A submission that is unanswered for this long causes a probe, which finds a provider that has gone silent. */
     private static final long SLOW_SUBMISSION_MS = 1_000;
 
+    private static final long SIZE_INCREASE_INTERVAL_MS = 600_000;
+
     private static final long MIN_REFUSAL_DELAY_MS = 50;
     private static final long MAX_REFUSAL_DELAY_MS = 30_000;
     /** These refuse the headers for a cause that the next request no longer has. */
@@ -80,6 +84,9 @@ public final class HttpBankProvider implements BankProvider {
     private final ProviderProbe probe;
     /** Follows the size of the receipts in the last page of the log. */
     private volatile int logPageSize = MAX_LOG_PAGE_SIZE;
+
+    /** Only the loop uses it. */
+    private Cancellable sizeIncreaseTimer = () -> {};
 
     public HttpBankProvider(BankProviderConfig config, EventLoop loop) {
         this(config, loop, null);
@@ -143,10 +150,15 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
         // The system clock is read first, so that a pause between the two readings can only shorten the deadline.
+        long startWallClockMs = loop.currentTimeMillis();
         long systemDeadlineNanos = System.nanoTime() + (deadlineNanos - loop.nanoTime());
+        long deadlineWallClockMs = startWallClockMs + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - loop.nanoTime());
         Future<SubmitResult> result = client.sendSubmission(
                         bodies,
                         systemDeadlineNanos,
+                        // The monotonic clock stops while the host is suspended.
+                        () -> System.nanoTime() - systemDeadlineNanos < 0
+                                && loop.currentTimeMillis() <= deadlineWallClockMs,
                         computeMaxReplyBytes(bodies),
                         new AsyncWriteGate(gate, loop),
                         reply -> decodeSubmitReply(reply, bodies))
@@ -173,7 +185,7 @@ public final class HttpBankProvider implements BankProvider {
                         () -> bodies.stream().map(Protos::readIdempotencyKey).toList())
                 .map(read -> new Decoded<>(
                         switch (read.value()) {
-                            case ReadResult.Page page -> createAnswer(page.receipts());
+                            case ReadResult.Page page -> BankProvider.createAnswer(page.receipts());
                             case ReadResult.Throttled throttled -> new SubmitResult.Throttled(throttled.retryAfterMs());
                             case ReadResult.Failed failed -> new SubmitResult.Unknown(failed.reason());
                         },
@@ -187,6 +199,9 @@ public final class HttpBankProvider implements BankProvider {
         }
         if (status == STATUS_TOO_LARGE) {
             limits.updateLimits(reply, payoutCount);
+            if (notProcessedStatuses.contains(status)) {
+                loop.execute(this::scheduleSizeIncrease);
+            }
         }
         if (!reply.bodyWritten()) {
             if (!ADAPTED_STATUSES.contains(status)) {
@@ -202,6 +217,16 @@ public final class HttpBankProvider implements BankProvider {
         return isRejection
                 ? new SubmitResult.Rejected(reply.describeError(), CONTENT_STATUSES.contains(status))
                 : new SubmitResult.Unknown(reply.describeError());
+    }
+
+    /** The cause of a 413 may pass. A larger request is tried only where another 413 leaves no payout uncertain. */
+    private void scheduleSizeIncrease() {
+        sizeIncreaseTimer.cancel();
+        sizeIncreaseTimer = loop.schedule(SIZE_INCREASE_INTERVAL_MS, () -> {
+            if (limits.doubleInferredRequestSize()) {
+                scheduleSizeIncrease();
+            }
+        });
     }
 
     /** Decodes the reply to a submission or a lookup, which should have receipts only for the keys of {@code getKeys}. */
@@ -301,15 +326,6 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void close() {
         client.close();
-    }
-
-    private static SubmitResult createAnswer(List<Receipt> receipts) {
-        for (Receipt receipt : receipts) {
-            if (!receipt.getInvalidReason().isEmpty()) {
-                return new SubmitResult.Unknown("The reply has an invalid receipt: " + receipt.getInvalidReason());
-            }
-        }
-        return new SubmitResult.Answered(receipts);
     }
 
     private void deliverRead(Future<ReadResult> read, Consumer<ReadResult> onResult) {

@@ -1,10 +1,10 @@
 package dev.payoutdb.server.gateway.http;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.ErrorTexts;
 import io.netty.handler.codec.DateFormatter;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -18,7 +18,6 @@ import java.util.Date;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 
 /**
  * One HTTP request and its reply, on one Vert.x context.
@@ -29,11 +28,6 @@ final class ProviderExchange {
     static final int STATUS_OK = 200;
     static final int STATUS_TOO_LARGE = 413;
     static final int STATUS_THROTTLED = 429;
-
-    private static final int MAX_ERROR_LENGTH = 300;
-    /** An error may quote an account number, which must not reach a log: digits in any groups, or an address with an at sign. */
-    private static final Pattern LONG_NUMBER = Pattern.compile(
-            "[-\\w./,+\\\\]+(?:@|\\\\u0040)[-\\w.]+|[0-9](?:(?:[-./,_\\\\ ]{1,3}|[A-Z]{1,4})?[0-9]){4,}");
 
     /** {@code bodyWritten} is false if the provider replied to the request's headers alone. */
     record Reply(int status, MultiMap headers, Buffer body, boolean bodyWritten) {
@@ -72,13 +66,8 @@ final class ProviderExchange {
 
         /** Returns the status and the start of the body, as one line without long numbers. */
         String describeError() {
-            // The text is cut after the masking, because a cut number may no longer match.
-            String text = CharMatcher.javaIsoControl()
-                    .or(CharMatcher.whitespace())
-                    .trimAndCollapseFrom(body.getString(0, Math.min(body.length(), 2 * MAX_ERROR_LENGTH)), ' ');
-            String masked = LONG_NUMBER.matcher(text).replaceAll("****");
-            return "HTTP status " + status
-                    + (text.isEmpty() ? "" : ": " + Ascii.truncate(masked, MAX_ERROR_LENGTH, ""));
+            String text = ErrorTexts.maskError(body.getString(0, Math.min(body.length(), ErrorTexts.MAX_READ_LENGTH)));
+            return "HTTP status " + status + (text.isEmpty() ? "" : ": " + text);
         }
     }
 

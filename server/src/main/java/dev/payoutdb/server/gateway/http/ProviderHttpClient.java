@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -161,6 +162,7 @@ final class ProviderHttpClient {
     <T> Future<T> sendSubmission(
             List<ByteString> bodies,
             long systemDeadlineNanos,
+            BooleanSupplier isBeforeDeadline,
             int maxReplyBytes,
             AsyncWriteGate gate,
             ReplyDecoder<T> decoder) {
@@ -172,8 +174,7 @@ final class ProviderHttpClient {
             handshakeCount.incrementAndGet();
             Future<Void> _ = handshakeEnded.future().onComplete(_ -> handshakeCount.decrementAndGet());
         }
-        ProviderExchange exchange =
-                new ProviderExchange(() -> System.nanoTime() - systemDeadlineNanos < 0, maxReplyBytes);
+        ProviderExchange exchange = new ProviderExchange(isBeforeDeadline, maxReplyBytes);
         RequestOptions options = createOptions(HttpMethod.POST, "/v1/submissions")
                 .putHeader("Payout-Count", Integer.toString(bodies.size()));
         // On the I/O thread, the encoding would delay another request between its grant and its write.

@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Ascii;
@@ -17,13 +18,14 @@ import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The request and reply bodies of the HTTP provider API. */
-final class ProviderJson {
+public final class ProviderJson {
     private static final int ESTIMATED_PAYOUT_BYTES = 300;
     private static final int MAX_CODE_LENGTH = 64;
 
@@ -76,7 +78,7 @@ final class ProviderJson {
      * Reads the receipts in the array {@code listField}, and {@code next_cursor}. A reply without that array is an
      * error, because an empty page may be taken as evidence. An invalid receipt is returned with its reason.
      */
-    static ReadResult decodeReceipts(byte[] json, String listField) {
+    public static ReadResult decodeReceipts(byte[] json, String listField) {
         try {
             return readPage(PayoutJson.FACTORY, json, listField);
         } catch (IOException _) {
@@ -87,8 +89,7 @@ final class ProviderJson {
     /** The log never drops an entry, so one malformed value must not fail its page. */
     private static ReadResult decodeMalformedReceipts(byte[] json, String listField) {
         try {
-            ReadResult read =
-                    readPage(MalformedJson.LENIENT_FACTORY, MalformedJson.replaceInvalidSequences(json), listField);
+            ReadResult read = readLenientPage(MalformedJson.replaceInvalidSequences(json), listField);
             return read instanceof ReadResult.Page(List<Receipt> receipts, String nextCursor)
                     ? new ReadResult.Page(
                             receipts.stream()
@@ -98,6 +99,17 @@ final class ProviderJson {
                     : read;
         } catch (IOException e) {
             return new ReadResult.Failed(PayoutJson.describeSyntaxError(e));
+        }
+    }
+
+    private static ReadResult readLenientPage(byte[] json, String listField) throws IOException {
+        try {
+            return readPage(MalformedJson.LENIENT_FACTORY, json, listField);
+        } catch (IOException e) {
+            byte[] repaired = BrokenEntries.replaceBrokenEntries(new String(json, StandardCharsets.UTF_8), listField)
+                    .orElseThrow(() -> e)
+                    .getBytes(StandardCharsets.UTF_8);
+            return readPage(MalformedJson.LENIENT_FACTORY, repaired, listField);
         }
     }
 
@@ -149,6 +161,10 @@ final class ProviderJson {
                     parser.skipChildren();
                 }
             }
+            // An unescaped value can close the list and the reply early, which would hide the later receipts.
+            if (parser.nextToken() != null) {
+                throw new JsonParseException(parser, "The reply continues after its closing brace");
+            }
             if (hasMore && nextCursor.isEmpty()) {
                 return new ReadResult.Failed("The reply announces more receipts, but has no usable next_cursor");
             }
@@ -168,7 +184,8 @@ final class ProviderJson {
     }
 
     /** Reads the value at {@code offset} again, for its key, the fields of a receipt, and the presence of others. */
-    private static Receipt readInvalidReceipt(byte[] json, int offset, String reason) throws IOException {
+    private static Receipt readInvalidReceipt(byte[] json, int offset, String firstError) throws IOException {
+        String reason = firstError;
         String idempotencyKey = "";
         ReceiptFields fields = new ReceiptFields();
         boolean mayBeReplacement = false;
@@ -184,6 +201,7 @@ final class ProviderJson {
                 } else if (!FIELDS_WITHOUT_AMOUNT.contains(name)) {
                     hasAmount |= !parser.hasToken(JsonToken.VALUE_NULL);
                 }
+                reason = name.equals(BrokenEntries.MARKER_FIELD) ? "its JSON structure is broken" : reason;
                 fields.readField(name, parser);
             }
         }
@@ -198,9 +216,8 @@ final class ProviderJson {
                 && !fields.receiptId.isEmpty()
                 && !fields.returnedReceiptId.isEmpty()
                 && fields.returnedReceiptId.length() <= PayoutValidator.MAX_KEY_LENGTH) {
-            receipt.setReturnedReceiptId(fields.returnedReceiptId)
-                    .setCode(fields.code)
-                    .setLacksAmount(!hasAmount)
+            receipt.mergeFrom(BankProvider.createReturnWithoutEcho(
+                            idempotencyKey, fields.receiptId, fields.returnedReceiptId, fields.code, !hasAmount))
                     .setInvalidReason("it returns receipt_id=%s, and %s".formatted(fields.returnedReceiptId, reason));
         }
         return receipt.build();

@@ -48,6 +48,17 @@ final class ProviderLimits {
         if (reply.headers().contains("Max-Requests-Per-Second")) {
             statedRate = reply.getIntHeader("Max-Requests-Per-Second");
         }
+        combineLimits();
+    }
+
+    /** Reverts one halving after a 413, and returns whether the size is still below the configured one. */
+    synchronized boolean doubleInferredRequestSize() {
+        inferredRequestSize = Ints.saturatedCast(2L * inferredRequestSize);
+        combineLimits();
+        return inferredRequestSize < configured.maxPayoutsPerRequest();
+    }
+
+    private void combineLimits() {
         int configuredRate = configured.maxRequestsPerSecond();
         limits = new Limits(
                 Math.min(configured.maxPayoutsPerRequest(), Math.min(statedRequestSize, inferredRequestSize)),

@@ -87,7 +87,7 @@ final class ProviderProbe {
         int status = limitsReply.status();
         boolean lacksEndpoint =
                 (status >= 400 && status < 500 && status != 401 && status != 403 && status != STATUS_THROTTLED)
-                        || (status == STATUS_OK && !isEmptyOrJsonObject(limitsReply));
+                        || (status == STATUS_OK && !isLimitsReply(limitsReply));
         if (!lacksEndpoint) {
             return Future.succeededFuture(describeFailure(LIMITS_PATH, limitsReply));
         }
@@ -97,10 +97,11 @@ final class ProviderProbe {
                 : sendProbe(LOG_PATH).map(ProviderProbe::describeLogFailure);
     }
 
-    /** A web application may answer every GET with its own page. */
-    private static boolean isEmptyOrJsonObject(Reply reply) {
-        String text = reply.body().toString().strip();
-        return text.isEmpty() || text.startsWith("{");
+    /** A web application or another API may answer every GET with its own page or JSON. */
+    private static boolean isLimitsReply(Reply reply) {
+        return reply.body().length() == 0
+                || reply.headers().contains("Max-Payouts-Per-Request")
+                || reply.headers().contains("Max-Requests-Per-Second");
     }
 
     private static String describeLogFailure(Reply reply) {

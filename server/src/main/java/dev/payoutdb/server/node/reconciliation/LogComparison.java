@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptComparison;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
@@ -11,6 +12,7 @@ import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.LedgerBook;
 import dev.payoutdb.server.node.state.PayoutReturns;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Compares the provider's whole receipt log with the shard after a failover or the upgrade, and attaches the result to the ledgers. */
@@ -61,19 +63,36 @@ final class LogComparison {
             return;
         }
         ReceiptComparison.Builder result = ReceiptComparison.newBuilder();
-        reader.readProvider(
+        String provider = context.getState().getConfiguration().getProvider();
+        List<Receipt> keylessReturns = new ArrayList<>();
+        reader.scanProvider(
+                provider,
                 ReceiptRead.newBuilder()
                         .setScan(ReceiptScan.getDefaultInstance())
                         .setIncludeBodies(true)
                         .build(),
                 receipts -> {
                     result.setReceiptCount(result.getReceiptCount() + receipts.size());
+                    // The committed cursor may be past one that the rules before version 4 took for an invalid entry.
+                    receipts.stream().filter(PayoutReturns::isKeyless).forEach(keylessReturns::add);
                     if (concernsLedger) {
                         result.setMismatchCount(
                                 result.getMismatchCount() + verifier.verify(receipts, ReceiptVerifier.PROVIDER_SOURCE));
                     } else {
                         verifier.verifyLogPage(receipts);
                     }
+                },
+                (page, continueScan) -> {
+                    if (!ReturnedPayoutSearch.isDue(keylessReturns, page)) {
+                        continueScan.run();
+                        return;
+                    }
+                    List<Receipt> returns = List.copyOf(keylessReturns);
+                    keylessReturns.clear();
+                    new ReturnedPayoutSearch(context, scope, provider, returns).start(found -> {
+                        verifier.verifyNotice(found);
+                        continueScan.run();
+                    });
                 },
                 isComplete -> {
                     if (!isComplete) {

@@ -35,9 +35,6 @@ final class ReceiptLogScans {
     /** Owns the key of an invalid receipt, which names no account. No payout has this account ID. */
     private static final String NO_ACCOUNT = "";
 
-    /** A scan collects this many returns without a key for one search, unless it ends sooner. */
-    private static final int MAX_KEYLESS_RETURNS = 10_000;
-
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
@@ -212,7 +209,7 @@ final class ReceiptLogScans {
             if (keylessReturns.isEmpty()) {
                 appendProgress(page);
                 continueScan.run();
-            } else if (!page.getNextCursor().isEmpty() && keylessReturns.size() < MAX_KEYLESS_RETURNS) {
+            } else if (!ReturnedPayoutSearch.isDue(keylessReturns, page)) {
                 continueScan.run();
             } else {
                 List<Receipt> returns = keylessReturns;

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 final class ReturnedPayoutSearch {
     private static final int SLICE_PAYOUTS = 500;
 
+    /** A scan collects this many returns without a key for one search, unless it ends sooner. */
+    private static final int MAX_KEYLESS_RETURNS = 10_000;
+
     private final ShardContext context;
     private final Scope scope;
     private final ShardState state;
@@ -42,6 +46,11 @@ final class ReturnedPayoutSearch {
         bank = state.getConfiguration().listSameBank(provider);
         returnedIds = returns.stream().map(Receipt::getReturnedReceiptId).collect(Collectors.toSet());
         endPosition = state.getApplied().getPosition();
+    }
+
+    /** Returns whether a scan that has collected {@code returns} up to {@code page} should search for them now. */
+    static boolean isDue(List<Receipt> returns, ReceiptPage page) {
+        return !returns.isEmpty() && (page.getNextCursor().isEmpty() || returns.size() >= MAX_KEYLESS_RETURNS);
     }
 
     /** Gives {@code onFinished} each return whose receipt exactly one key has, with that key. */

@@ -9,11 +9,11 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderJsonTest {
     private static final String VALID_RECEIPT = """
@@ -113,14 +113,56 @@ class ProviderJsonTest {
         assertThat(decodeBetweenValidReceipts(value).getInvalidReason()).contains("must be a JSON object");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"O\"Brien", "\"Jack\", Jr", "A\\", "A\"}}", "A\"}}]}", "A\"}, {", "A\": [\""})
+    void keepsTheOtherReceiptsBesideAnUnescapedQuote(String name) {
+        Receipt receipt = decodeBetweenValidReceipts(VALID_RECEIPT.replace("\"A\"", '"' + name + '"'));
+        assertThat(receipt.getInvalidReason()).contains("JSON structure");
+        assertThat(receipt.getIdempotencyKey()).isEqualTo("k1");
+        assertThat(receipt.getReceiptId()).isEqualTo("r1");
+        assertThat(receipt.getMayBeReturn()).isFalse();
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "An entry with broken JSON structure fails its whole page",
-            withExceptions = AssertionError.class)
-    void keepsTheOtherReceiptsBesideAnUnescapedQuote() {
-        String broken = VALID_RECEIPT.replace("\"A\"", "\"O\"Brien\"");
-        assertThat(decodePage("{\"data\": [%s, %s]}".formatted(broken, VALID_RECEIPT)))
-                .isInstanceOf(ReadResult.Page.class);
+    void losesNoKeyToRandomPunctuationInNames() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> keys = List.of("k0", "k1", "k2", "k3");
+        for (int round = 0; round < 5_000; round++) {
+            StringJoiner json = new StringJoiner(", ", "{\"data\": [", "], \"next_cursor\": \"c\"}");
+            for (String key : keys) {
+                StringBuilder name = new StringBuilder();
+                random.ints(random.nextInt(6), 0, 9).forEach(index -> name.append("\"\"\\{}[],:".charAt(index)));
+                json.add(VALID_RECEIPT.replace("k1", key).replace("\"A\"", "\"" + name + "\""));
+            }
+            assertThat(decodePage(json.toString()))
+                    .as(json.toString())
+                    .isInstanceOfSatisfying(ReadResult.Page.class, page -> {
+                        assertThat(page.receipts())
+                                .as(json.toString())
+                                .extracting(Receipt::getIdempotencyKey)
+                                .containsSubsequence(keys);
+                        assertThat(page.nextCursor()).isEqualTo("c");
+                    });
+        }
+    }
+
+    @Test
+    void takesNoBrokenReturnForAWholeOne() {
+        Receipt receipt = decodeBetweenValidReceipts("""
+                {"receipt_id": "r2", "result": "returned", "returned_receipt_id": "r1", "code": "a"b"}""");
+        assertThat(receipt.getReturnedReceiptId()).isEqualTo("r1");
+        assertThat(receipt.getLacksAmount()).isFalse();
+    }
+
+    @Test
+    void failsAPageThatIsCutAtAnyOffset() {
+        String withList = VALID_RECEIPT.replace("\"paid\"", "\"paid\", \"tags\": [{}]");
+        String json = "{\"data\": [%s, %s, %s]}".formatted(withList, VALID_RECEIPT.replace("A", "O\"Brien"), withList);
+        for (int length = 0; length < json.length(); length++) {
+            assertThat(decodePage(json.substring(0, length)))
+                    .as("length=%d", length)
+                    .isInstanceOf(ReadResult.Failed.class);
+        }
     }
 
     @Test
