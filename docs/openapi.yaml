@@ -157,6 +157,28 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/account-key-lookups:
+    post:
+      operationId: lookUpAccountKeys
+      tags: [accounts]
+      summary: Read the keys of many accounts' newest payouts
+      description: >-
+        Each account gives up to `limit` keys, newest first, or the error `not_found` if it has no payout. The number of
+        accounts times `limit` must be at most 10,000.
+      parameters:
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/MaxStaleness'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AccountKeyLookup'}}}
+      responses:
+        '200':
+          description: One result for each account, in order.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/AccountKeyResults'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/accounts/{account_id}:
     get:
       operationId: getAccount
@@ -1306,6 +1328,26 @@ components:
       required: [payouts]
       properties:
         payouts: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/PayoutRequest'}}
+    AccountKeyLookup:
+      type: object
+      additionalProperties: false
+      required: [account_ids]
+      properties:
+        account_ids: {type: array, maxItems: 10000, items: {$ref: '#/components/schemas/AccountId'}}
+    AccountKeyResults:
+      type: object
+      required: [results]
+      properties:
+        results:
+          type: array
+          items:
+            description: Has exactly one of `idempotency_keys` and `error`.
+            type: object
+            minProperties: 1
+            maxProperties: 1
+            properties:
+              idempotency_keys: {type: array, items: {$ref: '#/components/schemas/IdempotencyKey'}}
+              error: {$ref: '#/components/schemas/Problem'}
     PayoutLookup:
       type: object
       additionalProperties: false

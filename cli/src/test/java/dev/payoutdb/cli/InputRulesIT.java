@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InputRulesIT extends AbstractCommandTest {
@@ -35,6 +37,65 @@ class InputRulesIT extends AbstractCommandTest {
         checkRewrittenKeyOfOldPayout();
         checkUnmappedKeyColumn();
         checkMarkedReplacedKey();
+    }
+
+    @Test
+    void refusesRepeatedWagesAnywhereInALongFile() throws IOException {
+        startCluster(createOptions(), "east");
+        checkRetypedKeyAfterTheSample();
+        checkTooLateRowsOfCancelledRun();
+        checkCancelledRunThatStoppedNothing();
+    }
+
+    private void checkRetypedKeyAfterTheSample() throws IOException {
+        String rows = createRows("janpay-%1$d,%1$05d,9.50,USD,011000015,555%1$d,Ann\n", 6_000);
+        runCommand(0, "pay", writePayroll(rows + "janpay-06017x,06017,9.50,USD,011000015,123,Bo\n"));
+        assertThat(runCommand(5, "pay", writePayroll(rows.replace("janpay-5900,", "Janpay_5900,")))
+                        .errorOutput())
+                .contains("row 5902: its key Janpay_5900 would pay again what the key janpay-5900 has paid");
+        assertThat(runCommand(5, "pay", writePayroll(rows + "janpay-6017x,6017,9.50,USD,011000015,123,Bo\n"))
+                        .errorOutput())
+                .contains("row 6002: its key janpay-6017x would pay again what the key janpay-06017x has paid");
+        String nextRows = rows.replace("janpay-", "febpay-");
+        assertThat(runCommand(5, "pay", writePayroll(nextRows.replace("febpay-5900,", "JANpay-5900,")))
+                        .errorOutput())
+                .contains("1 of 6,000 rows are invalid");
+        assertThat(runCommand(0, "pay", writePayroll(nextRows)).output()).contains("6,000 new");
+    }
+
+    private void checkTooLateRowsOfCancelledRun() throws IOException {
+        String stoppedRows = createRows("s%1$d,9.50,USD,011000015,555%1$d,Ann\n", 6_000);
+        String allRows = stoppedRows + "late,9.50,USD,011000015,777,Bo\n";
+        runCommand(0, "pay", writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n"), "--pay-run=wrong", "--wait");
+        runCommand(4, "pay-run", "cancel", "wrong", "--reason=test", "--yes");
+        runCommand(4, "pay", writeKeylessPayroll(allRows), "--pay-run=wrong", "--add-rows");
+
+        assertThat(runCommand(5, "pay", writeKeylessPayroll(allRows), "--pay-run=corrected")
+                        .errorOutput())
+                .contains("row 6002: its key corrected:late would pay again what the key wrong:late has paid")
+                .contains("1 of 6,001 rows are invalid");
+        runCommand(0, "pay", writeKeylessPayroll(stoppedRows), "--pay-run=corrected");
+        assertThat(runCommand(0, "pay", writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + stoppedRows), "--pay-run=next")
+                        .output())
+                .contains("6,001 new");
+    }
+
+    private void checkCancelledRunThatStoppedNothing() throws IOException {
+        String path = writeKeylessPayroll("fast,9.50,USD,011000015,777,Bo\n");
+        runCommand(0, "pay", path, "--pay-run=sent", "--wait");
+        runCommand(4, "pay-run", "cancel", "sent", "--reason=test", "--yes");
+        runCommand(5, "pay", path, "--pay-run=again");
+        runCommand(0, "pay", path, "--pay-run=again", "--allow-repeated-wages");
+        runCommand(0, "pay", path, "--pay-run=later");
+    }
+
+    private static String createRows(String format, int rowCount) {
+        return IntStream.range(0, rowCount).mapToObj(format::formatted).collect(Collectors.joining());
+    }
+
+    private String writeKeylessPayroll(String rows) throws IOException {
+        return Files.writeString(directory.resolve("payroll.csv"), HEADER.replace("idempotency_key,", "") + rows)
+                .toString();
     }
 
     private void checkRefusalLeavesKeyUnused() {

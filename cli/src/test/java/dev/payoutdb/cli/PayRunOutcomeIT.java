@@ -11,6 +11,7 @@ import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,6 +32,7 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         refuseRowsThatWouldHideAnInterruptedFile();
         countReplacementRowsOfAFile();
         followReplacementsOfARepeatedFile();
+        countNoRejectedKeyOfAddedRows();
         reportUndecidedRowsOfACancelledRun();
         reportAnUnavailableShard();
     }
@@ -105,14 +107,35 @@ class PayRunOutcomeIT extends AbstractCommandTest {
                 idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
                 chain-1,worker,7.00,USD,011000015,5550199876,Zoe Example
                 """);
+        Path report = directory.resolve("report.csv");
         runWhilePaused(() -> {
             runCommand(0, "pay", file.toString());
             client.openSession().cancelPayout("chain-1", "test");
             submitPayout("chain", "chain-2", "chain-1");
             runCommand(0, "pay", file.toString());
             client.openSession().cancelPayout("chain-2", "test");
-            assertThat(runCommand(4, "pay", file.toString()).errorOutput()).contains("will not be paid: 1");
+            assertThat(runCommand(4, "pay", file.toString(), "--report=" + report).errorOutput())
+                    .contains("will not be paid: 1");
         });
+        assertThat(Files.readAllLines(report)).last().asString().startsWith("2,\"chain-2\",cancelled,");
+    }
+
+    private void countNoRejectedKeyOfAddedRows() throws Exception {
+        PayRunClient run = client.openSession().openPayRun("added");
+        payAddedRows(0, "added-1,1.00,\n");
+        payAddedRows(4, "added-2,2.00,\nadded-3,1.00,added-1\n");
+        assertMissingCount(run, 0);
+        payAddedRows(5, "added-4,4.00,\nfiles-1,5.00,\n");
+        payAddedRows(0, "added-4,4.00,\nfiles-1,1.00,\n");
+        assertMissingCount(run, 0);
+    }
+
+    private void payAddedRows(int expectedExitCode, String rows) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("added.csv"),
+                "idempotency_key,amount,replaces,account_id,currency,routing_number,account_number,holder_name\n"
+                        + rows.replace("\n", ",worker,USD,011000015,000123456789,Zoë Example\n"));
+        runCommand(expectedExitCode, "pay", file.toString(), "--pay-run=added", "--add-rows");
     }
 
     private void reportUndecidedRowsOfACancelledRun() throws Exception {

@@ -45,6 +45,12 @@ public final class PayRunClient {
         return executor.execute(new ApiRequest(ApiRequest.Kind.READ, path, null), tokens, PayRun.class);
     }
 
+    /** As {@link #getSummary}, over the shards that answer. */
+    public PayRun getPartialSummary() {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, path + "?allow_partial=true", null), tokens, PayRun.class);
+    }
+
     /** Lists the run's payouts by shard, and in log order. A null {@code state} matches all. */
     public Listing<Payout> listPayouts(@Nullable PayoutState state) {
         return executor.list(ApiRequest.addParameter(path + "/payouts", "state", state), tokens, Payout.class);

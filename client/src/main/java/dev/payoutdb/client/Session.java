@@ -1,10 +1,12 @@
 package dev.payoutdb.client;
 
 import dev.payoutdb.client.model.Account;
+import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.ChangePage;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -180,6 +182,36 @@ public final class Session {
     public Listing<Payout> listAccountPayouts(String accountId) {
         return executor.list(
                 addStaleness("/v1/accounts/" + ApiRequest.encode(accountId) + "/payouts"), tokens, Payout.class);
+    }
+
+    /**
+     * Reads the keys of the {@code limit} newest payouts of any number of accounts. Returns their results in order, with the error
+     * {@code not_found} for an unknown account. It retries a failed request, but not a failed item.
+     */
+    public List<AccountKeys> lookUpAccountKeys(List<String> accountIds, int limit) {
+        if (limit < 1 || limit > Listing.MAX_PAGE_SIZE) {
+            throw new IllegalArgumentException("limit must be from 1 to " + Listing.MAX_PAGE_SIZE + ", was " + limit);
+        }
+        String target = addStaleness("/v1/account-key-lookups?limit=" + limit);
+        List<AccountKeys> results = new ArrayList<>();
+        while (results.size() < accountIds.size()) {
+            List<String> batch = accountIds.subList(
+                    results.size(), Math.min(accountIds.size(), results.size() + Listing.MAX_PAGE_SIZE / limit));
+            ApiRequest request = new ApiRequest(
+                    ApiRequest.Kind.READ,
+                    target,
+                    Map.of("account_ids", batch),
+                    (reply, isAuthentic) -> isAuthentic && ((AccountResults) reply).hasResultCount(batch.size()));
+            results.addAll(Objects.requireNonNull(
+                    executor.execute(request, tokens, AccountResults.class).results()));
+        }
+        return results;
+    }
+
+    record AccountResults(@Nullable List<AccountKeys> results) {
+        boolean hasResultCount(int expectedCount) {
+            return results != null && results.size() == expectedCount;
+        }
     }
 
     private <T> Optional<T> find(String target, Class<T> type) {

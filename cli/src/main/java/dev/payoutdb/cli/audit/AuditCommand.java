@@ -77,6 +77,16 @@ public final class AuditCommand extends OperatorCommand {
     @Option(names = "--report", paramLabel = "F", description = "Write every finding to this CSV file.")
     private @Nullable Path reportPath;
 
+    /**
+     * With this, a ranged audit's cost follows the range instead of the whole log. It is off because no reader can tell that the part
+     * which it skips is in order. See journal/bugs/ranged-audit-trusts-log-order.md.
+     */
+    @Option(
+            names = "--assume-ordered-log",
+            description =
+                    "With --since or --before, read only that part of the provider's log. Use it only if the provider guarantees the order of received_at, to within a second.")
+    private boolean assumesOrderedLog;
+
     @Mixin
     private TimeRangeOptions times;
 
@@ -125,7 +135,7 @@ public final class AuditCommand extends OperatorCommand {
         long expectedRecordCount = 2 * sources.estimatePayoutCount(range);
         try (SpillPartitions<AuditRecord> partitions = new SpillPartitions<>(expectedRecordCount, AuditRecord.CODEC)) {
             Auditor auditor = new Auditor(
-                    range.equals(TimeRange.ALL) ? sources : new TimeRangeAuditSources(sources, range),
+                    range.equals(TimeRange.ALL) ? sources : new TimeRangeAuditSources(sources, range, assumesOrderedLog),
                     Duration.ofSeconds(settleTimeoutSeconds),
                     partitions);
             try (Progress progress = terminal.startProgress("Reading payouts and receipts", expectedRecordCount)) {

@@ -14,9 +14,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Scans only the payouts that were created in {@code range}, and the receipts that the provider logged in it. */
-record TimeRangeAuditSources(HttpAuditSources all, TimeRange range) implements AuditSources {
-    /** How far the times of the provider's log may be out of order. */
+/**
+ * Scans only the payouts that were created in {@code range}, and the receipts that the provider logged in it. Unless
+ * {@code isLogOrdered}, such a receipt may be anywhere in the log.
+ */
+record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLogOrdered) implements AuditSources {
+    /** How far the times of an ordered log may be out of order. */
     private static final Duration LOG_ORDER_TOLERANCE = Duration.ofSeconds(1);
 
     @Override
@@ -32,7 +35,7 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range) implements A
     @Override
     public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
         Listing<Receipt> log =
-                all.provider().listReceipts(afterReceiptId == null ? findEarlierReceiptId() : afterReceiptId);
+                all.provider().listReceipts(afterReceiptId == null && isLogOrdered ? findEarlierReceiptId() : afterReceiptId);
         String cursor = null;
         do {
             Page<Receipt> page = log.getPage(cursor, Listing.MAX_PAGE_SIZE);
@@ -40,7 +43,7 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range) implements A
                     .filter(receipt ->
                             receipt.findReceivedAt().map(range::contains).orElse(true))
                     .toList()));
-            cursor = !page.data().isEmpty() && page.data().stream().allMatch(this::isAfterRange)
+            cursor = isLogOrdered && !page.data().isEmpty() && page.data().stream().allMatch(this::isAfterRange)
                     ? null
                     : page.nextCursor();
         } while (cursor != null);

@@ -7,6 +7,7 @@ import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.DestinationRules;
 import java.math.BigInteger;
@@ -35,8 +36,7 @@ final class ControlTotals {
     private static final Pattern TOTAL_OPTION =
             Pattern.compile("(?:([A-Za-z]{3})[=: ]?)?(.*?) ?([A-Za-z]{3})?", Pattern.DOTALL);
 
-    /** The columns, besides the amount and the key's, in which a prefix of the right value would pay another account. */
-    private static final Set<String> TRUNCATION_COLUMNS = Set.of("account_number", "routing_number", "account_id");
+    private static final Set<String> BANK_NUMBER_COLUMNS = Set.of("account_number", "routing_number");
 
     /** With fewer rows, one wage is too often the sum of the others. */
     private static final int MIN_SUMMED_ROW_COUNT = 3;
@@ -191,16 +191,24 @@ final class ControlTotals {
         boolean mayBeCut;
         if (column.equals("amount")) {
             mayBeCut = unverifiedCurrencies.contains(request.currency()) && mayBeCutAmount(cell, request);
+        } else if (BANK_NUMBER_COLUMNS.contains(column)) {
+            mayBeCut = !isWholeBankNumber(column, request.destination());
         } else {
-            mayBeCut = (TRUNCATION_COLUMNS.contains(column) || keyColumns.contains(column))
-                    && cell.length() < maxCellLengths[index]
-                    && !(column.equals("account_number") && DestinationRules.hasIbanPrefix(cell));
+            mayBeCut = (column.equals("account_id") || keyColumns.contains(column))
+                    && cell.length() < maxCellLengths[index];
         }
         if (mayBeCut) {
             throw input.createError(
                     "the file may be truncated: it ends without a line break, and the %s in row %d may lack its last characters. If it is whole, end it with a line break, or pass --expect-total. Nothing was sent."
                             .formatted(column, row.number()));
         }
+    }
+
+    /** Only a format with a fixed length and check digits proves that a number is whole. An IBAN needs no routing number. */
+    private static boolean isWholeBankNumber(String column, Destination destination) {
+        return DestinationRules.hasIbanPrefix(destination.accountNumber())
+                || IdentifierCells.isClabe(destination.accountNumber())
+                || (column.equals("routing_number") && DestinationRules.isAbaNumber(destination.routingNumber()));
     }
 
     /** Only a currency symbol or the last of its decimals proves that an amount is whole. */

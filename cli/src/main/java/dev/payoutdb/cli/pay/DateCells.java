@@ -18,7 +18,7 @@ final class DateCells {
             "(?i)([ ,]+|(?<=\\d)T)(at )?\\d\\d?((:\\d\\d){1,2}([.,]\\d+)?( ?[ap]m)?| ?[ap]m)( ?[a-z]{1,4})?( ?[-+]\\d\\d?(:?\\d\\d)?)?$");
     private static final Pattern WEEKDAY_OR_ORDINAL =
             Pattern.compile("(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[., ]+|(?<=\\d)(st|nd|rd|th)\\b");
-    private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
+    private static final Pattern SEPARATORS = Pattern.compile("[-/., 年月日]+");
 
     private static final List<DateTimeFormatter> FORMATS = createFormats(
             "uuuu M d",
@@ -67,6 +67,15 @@ final class DateCells {
                 .filter(reading -> Math.abs(ChronoUnit.DAYS.between(today, reading)) < maxDistance)
                 .forEach(readings::add);
         return readings;
+    }
+
+    /** Returns the reading of {@code cell} that starts with the day, or else any other. */
+    static Optional<LocalDate> parseDayFirst(String cell, LocalDate today) {
+        List<LocalDate> readings = listReadings(cell, today);
+        return readings.stream()
+                .filter(reading -> cell.matches("0?" + reading.getDayOfMonth() + "\\D.*"))
+                .findFirst()
+                .or(() -> readings.stream().findFirst());
     }
 
     private static List<LocalDate> parseDates(String text, List<DateTimeFormatter> formats) {

@@ -1,5 +1,8 @@
 package dev.payoutdb.cli.pay;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Sets;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Tasks;
@@ -8,7 +11,7 @@ import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Outcome;
-import dev.payoutdb.client.model.Page;
+import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
@@ -22,7 +25,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,44 +36,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checks of a row that need the stored payouts. A row that may not create a payout is valid only if it has one. And a new row is
- * invalid if its worker was paid under another spelling of its key, which matters where no manifest lists the earlier file's keys.
+ * invalid if its worker was paid under another spelling of its key, or by a cancelled run that the file corrects.
  * No row is submitted before it has passed. It is thread-safe once all rows are added.
  */
 final class EarlierPayments {
-    /** A change to plain or derived keys affects a whole column, and one match refuses the file, so a sample of them is enough. */
+    /** The first rows get every check. What they show decides how far the others are checked. */
     private static final int SAMPLE_ROW_COUNT = 1_000;
 
     /** An account's newest payouts that are compared with its rows, besides two for each row. */
     private static final int HISTORY_LENGTH = 24;
 
+    /** The same for a plain key after the sample, in a file that repeats no stored key. */
+    private static final int SHORT_HISTORY_LENGTH = 4;
+
     /** The first rows are compared with a longer history, which finds a rewritten file of years ago. */
     private static final int LONG_HISTORY_ROW_COUNT = 100;
 
     private static final int LONG_HISTORY_LENGTH = 2_000;
-    private static final int HISTORY_PAGE_SIZE = 200;
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENT_BATCH_COUNT = 4;
-    private static final int CONCURRENT_READ_COUNT = 16;
     private static final String INVALID_ROW_CODE = "invalid_row";
 
-    private record StoredPayout(Payout payout, IdentifierSpelling key) {
-        StoredPayout(Payout payout) {
-            this(payout, new IdentifierSpelling(payout.idempotencyKey()));
-        }
-    }
+    /** {@code row} is refused if the payout of {@code key} may pay its worker, and {@code refusal} returns a problem for it. */
+    private record Candidate(
+            PayrollRow row, String key, boolean isRequired, Function<Payout, @Nullable Problem> refusal) {}
 
     private final @Nullable String payRun;
     private final boolean derivesKeys;
     private final boolean allowsSimilarKeys;
+    private final boolean allowsRepeatedWages;
+    private final CancelledRuns cancelledRuns;
 
     /** The cells of each sampled row that {@code pay} does not read, by column. */
     private final Map<Long, Map<String, String>> sampledRows = new HashMap<>();
 
     private final BitSet uncheckedRowNumbers = new BitSet();
+    private volatile boolean isSampleChecked;
+    private volatile boolean hasStoredRow;
 
     EarlierPayments(PayrollOptions options, boolean derivesKeys) {
         payRun = options.payRun;
         allowsSimilarKeys = options.allowsSimilarKeys;
+        allowsRepeatedWages = options.allowsRepeatedWages;
+        cancelledRuns = new CancelledRuns(payRun);
         this.derivesKeys = derivesKeys;
     }
 
@@ -75,33 +86,35 @@ final class EarlierPayments {
         if (sampledRows.size() < SAMPLE_ROW_COUNT) {
             sampledRows.put(row.rowNumber(), derivesKeys ? ignoredCells.get() : Map.of());
         }
-        if (row.creationRefusal() != null
-                || needsHistory(row)
-                || !listAlternativeKeys(row).isEmpty()) {
-            uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
-        }
+        uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
     }
 
-    /** A replacement needs no comparison, because a shard accepts only one, and only for a failed payout. */
+    /** Every row counts as sampled until the sample has a result, and once that has shown a cancelled run. */
+    private boolean isSampled(PayrollRow row) {
+        return !isSampleChecked || cancelledRuns.hasOpenRun() || sampledRows.containsKey(row.rowNumber());
+    }
+
+    /**
+     * A replacement needs no comparison, because a shard accepts only one, and only for a failed payout. The run's manifest covers
+     * a derived key that is rewritten by itself.
+     */
     private boolean needsHistory(PayrollRow row) {
-        return row.request().replaces() == null
-                && (sampledRows.containsKey(row.rowNumber())
-                        || (!derivesKeys
-                                && !IdentifierSpelling.isPlain(row.request().idempotencyKey())));
+        return row.request().replaces() == null && (!derivesKeys || isSampled(row));
     }
 
-    /** Returns the keys that the account's history cannot cover, because the account ID may be rewritten too or it is not read. */
-    private Set<String> listAlternativeKeys(PayrollRow row) {
-        String key = row.request().idempotencyKey();
-        if (derivesKeys || row.request().replaces() != null) {
-            return Set.of();
-        }
-        if (IdentifierSpelling.isPlain(key)) {
-            return needsHistory(row) || Character.isLetter(key.charAt(0)) ? Set.of() : Set.of("'" + key);
-        }
-        return IdentifierSpelling.isPlain(row.request().accountId())
+    private boolean needsFullComparison(PayrollRow row) {
+        return isSampled(row)
+                || hasStoredRow
+                || !IdentifierSpelling.isPlain(row.request().idempotencyKey());
+    }
+
+    /** Returns the keys that the account's history cannot cover, because the account ID may be rewritten too. */
+    private Set<String> listAlternativeKeys(PayoutRequest request) {
+        return derivesKeys
+                        || IdentifierSpelling.isPlain(request.idempotencyKey())
+                        || IdentifierSpelling.isPlain(request.accountId())
                 ? Set.of()
-                : IdentifierSpelling.listAlternatives(key);
+                : IdentifierSpelling.listAlternatives(request.idempotencyKey());
     }
 
     /**
@@ -112,7 +125,7 @@ final class EarlierPayments {
         String key = row.request().idempotencyKey();
         String accountId = row.request().accountId();
         int index = key.lastIndexOf(accountId);
-        if (derivesKeys || index < 0 || !needsHistory(row) || IdentifierSpelling.isPlain(accountId)) {
+        if (derivesKeys || index < 0 || !needsFullComparison(row) || IdentifierSpelling.isPlain(accountId)) {
             return Set.of();
         }
         return IdentifierSpelling.listAlternatives(accountId).stream()
@@ -152,43 +165,61 @@ final class EarlierPayments {
     }
 
     /** Checks those {@code rows} that have not passed yet. Returns, by row number, why a row is invalid or could not be checked. */
-    Map<Long, Problem> checkRows(PayoutdbClient client, List<PayrollRow> rows)
-            throws IOException, InterruptedException {
-        Map<Long, Problem> errors = new ConcurrentHashMap<>();
+    Map<Long, Problem> checkRows(PayoutdbClient client, List<PayrollRow> rows) {
+        Map<Long, Problem> errors = new HashMap<>();
         List<PayrollRow> uncheckedRows = selectUncheckedRows(rows);
-        List<Result> results = PayoutLookup.lookUpPayouts(
-                client,
-                uncheckedRows.stream()
-                        .map(row -> row.request().idempotencyKey())
-                        .toList());
+        List<PayrollRow> comparedRows =
+                uncheckedRows.stream().filter(this::needsHistory).toList();
+        Map<String, List<String>> histories = readHistories(client, comparedRows, errors);
         List<PayrollRow> newRows = new ArrayList<>();
-        for (int index = 0; index < results.size(); index++) {
-            PayrollRow row = uncheckedRows.get(index);
-            Problem error = results.get(index).error();
-            if (error == null) {
-                continue;
-            }
-            if (!PayoutLookup.isAbsence(error)) {
-                errors.put(row.rowNumber(), error);
-            } else if (row.creationRefusal() != null) {
-                errors.put(row.rowNumber(), createRefusal(row.creationRefusal()));
-            } else {
+        for (PayrollRow row : comparedRows) {
+            List<String> history = histories.get(row.request().accountId());
+            if (history != null && history.contains(row.request().idempotencyKey())) {
+                hasStoredRow = true;
+            } else if (history != null) {
                 newRows.add(row);
             }
         }
-        if (!allowsSimilarKeys) {
-            compareAlternativeKeys(client, newRows, errors);
+        if (!allowsRepeatedWages) {
+            compareCancelledRuns(client, newRows.stream().filter(this::isSampled).toList(), histories, errors);
         }
-        Map<String, List<PayrollRow>> rowsByAccount = newRows.stream()
-                .filter(this::needsHistory)
-                .collect(Collectors.groupingBy(row -> row.request().accountId()));
-        Tasks.runAll(List.copyOf(rowsByAccount.values()), CONCURRENT_READ_COUNT, accountRows -> {
-            compareHistory(client, accountRows, errors);
-            return accountRows;
-        });
+        compareCandidates(
+                client,
+                newRows.stream()
+                        .flatMap(row -> listCandidates(
+                                row, requireNonNull(histories.get(row.request().accountId())))
+                                .stream())
+                        .toList(),
+                errors);
+        uncheckedRows.stream()
+                .filter(row -> row.creationRefusal() != null)
+                .forEach(row -> errors.put(row.rowNumber(), createRefusal(requireNonNull(row.creationRefusal()))));
+        acceptStoredRows(client, uncheckedRows, errors);
         markPassedRows(uncheckedRows, errors.keySet());
+        if (uncheckedRows.stream()
+                .anyMatch(row -> sampledRows.containsKey(row.rowNumber()) && !errors.containsKey(row.rowNumber()))) {
+            isSampleChecked = true;
+        }
         errors.replaceAll((_, error) -> error.withOutcome(Outcome.NOT_COMMITTED));
         return errors;
+    }
+
+    /** Removes the error of each row that has a payout, because its submission is a replay. */
+    private static void acceptStoredRows(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
+        List<PayrollRow> failedRows = rows.stream()
+                .filter(row -> errors.containsKey(row.rowNumber()))
+                .toList();
+        List<Result> results = PayoutLookup.lookUpPayouts(
+                client,
+                failedRows.stream().map(row -> row.request().idempotencyKey()).toList());
+        for (int index = 0; index < results.size(); index++) {
+            Problem error = results.get(index).error();
+            if (error == null) {
+                errors.remove(failedRows.get(index).rowNumber());
+            } else if (!PayoutLookup.isAbsence(error)) {
+                errors.put(failedRows.get(index).rowNumber(), error);
+            }
+        }
     }
 
     private synchronized List<PayrollRow> selectUncheckedRows(List<PayrollRow> rows) {
@@ -203,93 +234,144 @@ final class EarlierPayments {
                 .forEach(row -> uncheckedRowNumbers.clear(Math.toIntExact(row.rowNumber())));
     }
 
-    private void compareAlternativeKeys(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
-        List<PayrollRow> rowsByIndex = new ArrayList<>();
-        List<String> keys = new ArrayList<>();
-        for (PayrollRow row : rows) {
-            for (String key : Sets.union(listAlternativeKeys(row), listKeysOfRewrittenAccount(row))) {
-                rowsByIndex.add(row);
-                keys.add(key);
+    /** Returns the newest keys of each account of {@code rows}. The rows of an account that cannot be read get an error instead. */
+    private Map<String, List<String>> readHistories(
+            PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
+        Map<String, List<String>> histories = new HashMap<>();
+        groupByAccount(rows).stream()
+                .collect(Collectors.groupingBy(this::selectHistoryLength))
+                .forEach((length, accounts) -> {
+                    List<String> accountIds = accounts.stream()
+                            .map(accountRows -> accountRows.getFirst().request().accountId())
+                            .toList();
+                    List<AccountKeys> results = lookUpAccountKeys(client, accountIds, length);
+                    for (int index = 0; index < results.size(); index++) {
+                        Problem error = results.get(index).error();
+                        if (error == null || PayoutLookup.isAbsence(error)) {
+                            histories.put(
+                                    accountIds.get(index),
+                                    requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
+                        } else {
+                            accounts.get(index).forEach(row -> errors.put(row.rowNumber(), error));
+                        }
+                    }
+                });
+        return histories;
+    }
+
+    private static Collection<List<PayrollRow>> groupByAccount(List<PayrollRow> rows) {
+        return rows.stream()
+                .collect(Collectors.groupingBy(row -> row.request().accountId()))
+                .values();
+    }
+
+    private int selectHistoryLength(List<PayrollRow> accountRows) {
+        int length = accountRows.getFirst().rowNumber() <= LONG_HISTORY_ROW_COUNT
+                ? LONG_HISTORY_LENGTH
+                : accountRows.stream().anyMatch(this::needsFullComparison) ? HISTORY_LENGTH : SHORT_HISTORY_LENGTH;
+        return Math.min(length + 2 * accountRows.size(), Listing.MAX_PAGE_SIZE);
+    }
+
+    private static List<AccountKeys> lookUpAccountKeys(PayoutdbClient client, List<String> accountIds, int limit) {
+        try {
+            return client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, limit);
+        } catch (PayoutdbException error) {
+            return Collections.nCopies(accountIds.size(), new AccountKeys(null, error.getProblem()));
+        }
+    }
+
+    /** A payout whose claim shard is unavailable is left out, so that this shard holds back no other's rows. */
+    private void compareCancelledRuns(
+            PayoutdbClient client,
+            List<PayrollRow> rows,
+            Map<String, List<String>> histories,
+            Map<Long, Problem> errors) {
+        Collection<List<PayrollRow>> accounts = groupByAccount(rows);
+        List<String> keys = accounts.stream()
+                .flatMap(accountRows ->
+                        requireNonNull(histories.get(accountRows.getFirst().request().accountId())).stream()
+                                .limit(SHORT_HISTORY_LENGTH + 2L * accountRows.size()))
+                .toList();
+        Map<String, List<Payout>> payoutsByAccount = PayoutLookup.lookUpPayouts(client, keys).stream()
+                .map(Result::payout)
+                .filter(Objects::nonNull)
+                .collect(Collectors.groupingBy(Payout::accountId));
+        try {
+            for (List<PayrollRow> accountRows : accounts) {
+                List<PayoutRequest> requests =
+                        accountRows.stream().map(PayrollRow::request).toList();
+                List<Payout> history =
+                        payoutsByAccount.getOrDefault(requests.getFirst().accountId(), List.of());
+                for (PayrollRow row : accountRows) {
+                    Payout payout = cancelledRuns.findRepeatedPayout(client, row.request(), requests, history);
+                    if (payout != null) {
+                        errors.put(row.rowNumber(), createCancelledRunRefusal(row, payout));
+                    }
+                }
+            }
+        } catch (PayoutdbException error) {
+            rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+        }
+    }
+
+    /** Returns the keys of the payouts that {@code row} may repeat. {@code history} has the newest keys of its account. */
+    private List<Candidate> listCandidates(PayrollRow row, List<String> history) {
+        PayoutRequest request = row.request();
+        List<Candidate> candidates = new ArrayList<>();
+        if (!allowsSimilarKeys) {
+            Set<String> alternativeKeys = listAlternativeKeys(request);
+            for (String key : Sets.union(alternativeKeys, listKeysOfRewrittenAccount(row))) {
+                candidates.add(new Candidate(
+                        row,
+                        key,
+                        alternativeKeys.contains(key),
+                        payout -> hasSamePayee(request, payout) ? createRepetitionRefusal(row, payout) : null));
+            }
+            for (String key : selectSimilarKeys(request, history)) {
+                candidates.add(new Candidate(row, key, true, payout -> createRepetitionRefusal(row, payout)));
             }
         }
-        List<Result> results = PayoutLookup.lookUpPayouts(client, keys);
+        sampledRows.getOrDefault(row.rowNumber(), Map.of()).forEach((column, cell) -> {
+            if (history.contains(cell)) {
+                Problem refusal = createRefusal(
+                        "the ignored column %s has %s, the key of a payout to this account, so a derived key would pay it again. Pass --column idempotency_key=%s, or for another wage --ignore-column %s."
+                                .formatted(column, cell, column, column));
+                candidates.add(new Candidate(row, cell, true, _ -> refusal));
+            }
+        });
+        return candidates;
+    }
+
+    private List<String> selectSimilarKeys(PayoutRequest request, List<String> history) {
+        if (history.isEmpty()) {
+            return history;
+        }
+        String derivedKey = payRun == null || request.idempotencyKey().startsWith(PayRunKeys.derivePrefix(payRun))
+                ? null
+                : PayRunKeys.deriveKey(payRun, request.accountId(), "");
+        IdentifierSpelling spelling = new IdentifierSpelling(request.idempotencyKey());
+        return history.stream()
+                .filter(key -> key.equals(derivedKey) || spelling.isConfusableWith(new IdentifierSpelling(key)))
+                .toList();
+    }
+
+    private static void compareCandidates(
+            PayoutdbClient client, List<Candidate> candidates, Map<Long, Problem> errors) {
+        List<Result> results = PayoutLookup.lookUpPayouts(
+                client, candidates.stream().map(Candidate::key).toList());
         for (int index = 0; index < results.size(); index++) {
-            PayrollRow row = rowsByIndex.get(index);
+            Candidate candidate = candidates.get(index);
             Problem error = results.get(index).error();
             if (error == null) {
                 Payout payout = results.get(index).getOrThrow();
-                if (mayPayWorker(payout) && hasSamePayee(row.request(), payout)) {
-                    errors.put(row.rowNumber(), createRepetitionRefusal(row, payout));
-                }
-            } else if (!PayoutLookup.isAbsence(error)
-                    && listAlternativeKeys(row).contains(keys.get(index))) {
-                errors.putIfAbsent(row.rowNumber(), error);
-            }
-        }
-    }
-
-    private void compareHistory(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
-        List<StoredPayout> history;
-        try {
-            history = readHistory(
-                    client,
-                    rows.getFirst().request().accountId(),
-                    (rows.getFirst().rowNumber() <= LONG_HISTORY_ROW_COUNT ? LONG_HISTORY_LENGTH : HISTORY_LENGTH)
-                            + 2 * rows.size());
-        } catch (PayoutdbException.NotFoundException _) {
-            return;
-        } catch (PayoutdbException error) {
-            rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
-            return;
-        }
-        for (PayrollRow row : rows) {
-            IdentifierSpelling key = new IdentifierSpelling(row.request().idempotencyKey());
-            for (StoredPayout stored : history) {
-                Problem refusal = findRepetition(row, key, stored);
+                Problem refusal = mayPayWorker(payout) ? candidate.refusal().apply(payout) : null;
                 if (refusal != null) {
-                    errors.put(row.rowNumber(), refusal);
+                    errors.put(candidate.row().rowNumber(), refusal);
                 }
+            } else if (candidate.isRequired() && !PayoutLookup.isAbsence(error)) {
+                errors.putIfAbsent(candidate.row().rowNumber(), error);
             }
         }
-    }
-
-    private @Nullable Problem findRepetition(PayrollRow row, IdentifierSpelling key, StoredPayout stored) {
-        PayoutRequest request = row.request();
-        String storedKey = stored.payout().idempotencyKey();
-        if (storedKey.equals(request.idempotencyKey())) {
-            return null;
-        }
-        boolean hasDerivedKey = payRun != null
-                && !request.idempotencyKey().startsWith(PayRunKeys.derivePrefix(payRun))
-                && storedKey.equals(PayRunKeys.deriveKey(payRun, request.accountId(), ""));
-        if (!allowsSimilarKeys && (hasDerivedKey || key.isConfusableWith(stored.key()))) {
-            return createRepetitionRefusal(row, stored.payout());
-        }
-        for (Map.Entry<String, String> cell :
-                sampledRows.getOrDefault(row.rowNumber(), Map.of()).entrySet()) {
-            if (cell.getValue().equals(storedKey)) {
-                return createRefusal(
-                        "the ignored column %s has %s, the key of a payout to this account, so a derived key would pay it again. Pass --column idempotency_key=%s, or for another wage --ignore-column %s."
-                                .formatted(cell.getKey(), storedKey, cell.getKey(), cell.getKey()));
-            }
-        }
-        return null;
-    }
-
-    private static List<StoredPayout> readHistory(PayoutdbClient client, String accountId, int maxCount) {
-        Listing<Payout> listing =
-                client.openSession().withMaxStaleness(Duration.ZERO).listAccountPayouts(accountId);
-        List<Payout> payouts = new ArrayList<>();
-        String cursor = null;
-        do {
-            Page<Payout> page = listing.getPage(cursor, Math.min(maxCount - payouts.size(), HISTORY_PAGE_SIZE));
-            payouts.addAll(page.data());
-            cursor = page.nextCursor();
-        } while (cursor != null && payouts.size() < maxCount);
-        return payouts.stream()
-                .filter(EarlierPayments::mayPayWorker)
-                .map(StoredPayout::new)
-                .toList();
     }
 
     /** Only a payout that was stopped on request moves no money: any other is paid, owed, replaced or settled in another way. */
@@ -314,6 +396,13 @@ final class EarlierPayments {
         return createRefusal(
                 describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
                         + " Restore the earlier key, or remove the row. If it is another wage, pass --allow-similar-keys.");
+    }
+
+    private static Problem createCancelledRunRefusal(PayrollRow row, Payout payout) {
+        return createRefusal(
+                describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
+                        + " That has the same account and amount, and the cancellation of the pay run %s has not stopped it. Remove the row. If it is another wage, pass --allow-repeated-wages."
+                                .formatted(payout.payRunId()));
     }
 
     static boolean hasFailed(Payout payout) {

@@ -4,6 +4,7 @@ import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.core.payout.DestinationRules;
 import dev.payoutdb.core.text.CsvCells;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses identifiers that a spreadsheet has treated as numbers. A message never quotes a bank number. */
@@ -24,6 +25,8 @@ final class IdentifierCells {
 
     private static final Pattern SHORT_ROUTING_NUMBER = Pattern.compile("[1-9]\\d{4,7}");
     private static final int ABA_LENGTH = 9;
+    private static final Pattern CLABE = Pattern.compile("\\d{18}");
+    private static final int[] CLABE_WEIGHTS = {3, 7, 1};
 
     private IdentifierCells() {}
 
@@ -65,11 +68,21 @@ final class IdentifierCells {
         return text;
     }
 
-    /** Returns whether {@code cell} may be a rounded number, also if a number format has padded or grouped it. */
+    /** Returns whether {@code cell} may be a rounded number, also if a number format has padded or grouped it. A CLABE that has kept both its
+     * leading zero and a correct check digit is not. */
     static boolean mayBeRounded(String cell) {
-        return TRUNCATED_NUMBER
-                .matcher(GROUPED_NUMBER.matcher(cell).matches() ? cell.replaceAll("\\D", "") : cell)
-                .matches();
+        String digits = GROUPED_NUMBER.matcher(cell).matches() ? cell.replaceAll("\\D", "") : cell;
+        return TRUNCATED_NUMBER.matcher(digits).matches() && !(digits.startsWith("0") && isClabe(digits));
+    }
+
+    /** Returns whether {@code number} is a Mexican account number with a correct check digit. */
+    static boolean isClabe(String number) {
+        return CLABE.matcher(number).matches()
+                && IntStream.range(0, number.length())
+                                        .map(index -> (number.charAt(index) - '0') * CLABE_WEIGHTS[index % CLABE_WEIGHTS.length])
+                                        .sum()
+                                % 10
+                        == 0;
     }
 
     /** Refuses a US routing number that becomes valid when leading zeros are added. */

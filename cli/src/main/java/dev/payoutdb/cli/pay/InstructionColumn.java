@@ -94,6 +94,7 @@ final class InstructionColumn {
     private final Predicate<String> permitsPayment;
     private final boolean isExecutionDate;
     private final boolean mayBeExecutionDate;
+    private final boolean isDayFirstExecutionDate;
 
     /** Most columns repeat a few values, and a date is slow to parse. */
     private final Set<String> acceptedCells = ConcurrentHashMap.newKeySet();
@@ -107,7 +108,10 @@ final class InstructionColumn {
                 NEUTRAL_WORD.matcher(name).replaceAll("").replaceAll("_+", " ").strip();
         mayBeExecutionDate = !OTHER_DATE_WORD.test(words);
         isExecutionDate = words.matches("date( [dmy]+)*") || EXECUTION_DATE_PHRASE.test(words);
-        permitsPayment = isExecutionDate ? _ -> true : selectValueRule(words, subject);
+        isDayFirstExecutionDate = NonEnglishInstructions.isExecutionDate(words);
+        Predicate<String> nonEnglishRule =
+                LABEL_NAME.test(words) ? _ -> true : NonEnglishInstructions.selectValueRule(words);
+        permitsPayment = isExecutionDate ? _ -> true : selectValueRule(words, subject).and(nonEnglishRule);
     }
 
     /** {@code subject} has those {@code words} of the header that are not neutral. */
@@ -164,6 +168,9 @@ final class InstructionColumn {
 
     /** An execution date must certainly be due. Under an unknown header, only a date that certainly is not counts. */
     private boolean mayBeFutureDate(String cell) {
+        if (isDayFirstExecutionDate) {
+            return DateCells.parseDayFirst(cell, today).filter(today::isBefore).isPresent();
+        }
         if (cell.isEmpty() || !(isExecutionDate || (mayBeExecutionDate && FOUR_DIGIT_YEAR_DATE.test(cell)))) {
             return false;
         }

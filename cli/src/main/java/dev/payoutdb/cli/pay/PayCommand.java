@@ -171,18 +171,20 @@ public final class PayCommand extends ClientCommand {
             terminal.printNote("Dry run: nothing was sent.");
             return ExitCodes.OK;
         }
-        return sendPayroll(payroll, problems, clientOptions, receiptLogWait, terminal);
+        try (RowResults results = new RowResults(problems)) {
+            return sendPayroll(payroll, problems, results, clientOptions, receiptLogWait, terminal);
+        }
     }
 
     private int sendPayroll(
             Payroll payroll,
             RowProblems problems,
+            RowResults results,
             ClientOptions clientOptions,
             ReceiptLogWait receiptLogWait,
             Terminal terminal)
             throws IOException, InterruptedException {
         payroll.rewindRows();
-        RowResults results = new RowResults(problems);
         Problem stopCause;
         try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO));
                 Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
@@ -203,6 +205,7 @@ public final class PayCommand extends ClientCommand {
         if (waits && problems.getCount() == 0) {
             return awaitSettlement(payroll, problems, results, clientOptions.setRetryTimeout(getRetryTimeout()));
         }
+        results.reportUnpaidRows();
         createReport(payroll, problems).print(results.getTotals(), List.of());
         results.getRemarkCounts()
                 .forEach((remark, count) -> terminal.printNote("%s: %s: %s"
@@ -215,15 +218,11 @@ public final class PayCommand extends ClientCommand {
                     .formatted(stopCause.code(), stopCause.detail()));
             return ExitCodes.getExitCode(PayoutdbException.create(stopCause));
         }
-        return problems.getCount() > 0
-                        || results.getRemarkCounts().keySet().stream().anyMatch(remark -> remark.needsAttention)
-                ? ExitCodes.ATTENTION
-                : ExitCodes.OK;
+        return problems.getCount() > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
     }
 
     /** Makes one attempt at {@code rows}. A row that an unavailable shard has left unchecked is checked first. */
-    private List<Result> submitRows(PayoutdbClient client, EarlierPayments earlierPayments, List<PayrollRow> rows)
-            throws IOException, InterruptedException {
+    private List<Result> submitRows(PayoutdbClient client, EarlierPayments earlierPayments, List<PayrollRow> rows) {
         Map<Long, Problem> errors = earlierPayments.checkRows(client, rows);
         Map<String, String> unmarkedKeys = findMarkedReplacedKeys(client, rows);
         // The batches share no session, so a forced failover cannot invalidate a token.
@@ -286,7 +285,10 @@ public final class PayCommand extends ClientCommand {
                 }
             }
             if (!result.accepted() && problems.getCount() == 0) {
-                checkState(payRun.registerKeys(keys, true).accepted(), "The manifest refused keys despite addKeys");
+                Iterable<String> addedKeys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
+                checkState(
+                        problems.getCount() > 0 || payRun.registerKeys(addedKeys, true).accepted(),
+                        "The manifest refused keys despite addKeys");
             }
             return;
         }

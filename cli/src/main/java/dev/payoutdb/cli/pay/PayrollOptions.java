@@ -45,6 +45,11 @@ final class PayrollOptions {
     boolean allowsSimilarKeys;
 
     @Option(
+            names = "--allow-repeated-wages",
+            description = "Pay a row although a cancelled run has paid its account the same amount.")
+    boolean allowsRepeatedWages;
+
+    @Option(
             names = "--expect-count",
             paramLabel = "N",
             description = "Send nothing unless the file has this many payouts.")

@@ -1,6 +1,9 @@
 package dev.payoutdb.cli.pay;
 
+import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.core.text.CsvCells;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -14,8 +17,23 @@ import org.jspecify.annotations.Nullable;
 final class RowProblems {
     private static final int MAX_KEPT_COUNT = 20;
 
-    /** {@code result} is {@code invalid}, or a result of {@link RowResults}. */
+    /** {@code result} is {@code invalid}, a result of {@link RowResults}, or the state of a payout. */
     record RowProblem(long row, String idempotencyKey, String result, String cause) {}
+
+    static final SpillFile.Codec<RowProblem> CODEC = new SpillFile.Codec<>() {
+        @Override
+        public void write(DataOutput output, RowProblem problem) throws IOException {
+            output.writeLong(problem.row());
+            output.writeUTF(problem.idempotencyKey());
+            output.writeUTF(problem.result());
+            output.writeUTF(problem.cause());
+        }
+
+        @Override
+        public RowProblem read(DataInput input) throws IOException {
+            return new RowProblem(input.readLong(), input.readUTF(), input.readUTF(), input.readUTF());
+        }
+    };
 
     private final @Nullable OutputStream report;
     private final List<RowProblem> firstProblems = new ArrayList<>();

@@ -2,11 +2,14 @@ package dev.payoutdb.cli.pay;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.Problem;
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -18,7 +21,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and sums the final results of a payroll's rows. It is thread-safe. */
-final class RowResults {
+final class RowResults implements Closeable {
+    private static final int READ_BATCH_SIZE = 1_000;
+
     private enum RowResult {
         NEW,
         REPLAYED,
@@ -57,9 +62,15 @@ final class RowResults {
     private final Map<RowResult, Map<String, Sum>> totals = new EnumMap<>(RowResult.class);
     private final Map<Remark, Long> remarkCounts = new EnumMap<>(Remark.class);
 
-    private final List<String> replacementKeys = new ArrayList<>();
+    /** A row whose payout was replaced by that of {@code key}. */
+    private record ReplacedRow(long rowNumber, String key) {}
 
-    RowResults(RowProblems problems) {
+    private final List<ReplacedRow> replacedRows = new ArrayList<>();
+
+    /** The committed rows whose remark needs attention. */
+    private final SpillFile<RowProblems.RowProblem> unpaidRows = new SpillFile<>(RowProblems.CODEC);
+
+    RowResults(RowProblems problems) throws IOException {
         this.problems = problems;
     }
 
@@ -71,9 +82,9 @@ final class RowResults {
             rowResult = payout.replayed() ? RowResult.REPLAYED : RowResult.NEW;
             Remark remark = findRemark(payout);
             if (remark == Remark.REPLACED) {
-                replacementKeys.add(requireNonNull(payout.replacedBy()));
+                replacedRows.add(new ReplacedRow(row.rowNumber(), requireNonNull(payout.replacedBy())));
             } else if (remark != null) {
-                remarkCounts.merge(remark, 1L, Long::sum);
+                addRemark(row.rowNumber(), payout.idempotencyKey(), remark, result);
             }
         } else {
             rowResult = classifyError(error);
@@ -87,18 +98,51 @@ final class RowResults {
 
     /** Gives each replaced row the remark of the payout that ends its chain. {@code lookup} reads payouts by key. */
     synchronized void followReplacements(Function<List<String>, List<Result>> lookup) {
-        while (!replacementKeys.isEmpty()) {
-            List<Result> replacements = lookup.apply(List.copyOf(replacementKeys));
-            replacementKeys.clear();
-            for (Result result : replacements) {
+        while (!replacedRows.isEmpty()) {
+            List<ReplacedRow> rows = List.copyOf(replacedRows);
+            replacedRows.clear();
+            List<Result> replacements =
+                    lookup.apply(rows.stream().map(ReplacedRow::key).toList());
+            for (int index = 0; index < rows.size(); index++) {
+                ReplacedRow row = rows.get(index);
+                Result result = replacements.get(index);
                 Remark remark = result.error() == null ? findRemark(result.getOrThrow()) : Remark.UNREAD;
                 if (remark == Remark.REPLACED) {
-                    replacementKeys.add(requireNonNull(result.getOrThrow().replacedBy()));
+                    replacedRows.add(new ReplacedRow(
+                            row.rowNumber(), requireNonNull(result.getOrThrow().replacedBy())));
                 } else {
-                    remarkCounts.merge(
-                            remark != null && remark.needsAttention ? remark : Remark.REPLACED, 1L, Long::sum);
+                    addRemark(
+                            row.rowNumber(),
+                            row.key(),
+                            remark != null && remark.needsAttention ? remark : Remark.REPLACED,
+                            result);
                 }
             }
+        }
+    }
+
+    private void addRemark(long rowNumber, String key, Remark remark, Result result) {
+        remarkCounts.merge(remark, 1L, Long::sum);
+        if (remark.needsAttention) {
+            Payout payout = result.payout();
+            unpaidRows.append(
+                    payout == null
+                            ? new RowProblems.RowProblem(
+                                    rowNumber,
+                                    key,
+                                    RowResult.UNKNOWN.toString(),
+                                    requireNonNull(result.error()).detail())
+                            : new RowProblems.RowProblem(
+                                    rowNumber, key, payout.state().toString(), SettlementWaiter.describeCause(payout)));
+        }
+    }
+
+    /** Adds the committed rows that need attention to the problems. {@link SettlementWaiter} does that by itself. */
+    synchronized void reportUnpaidRows() throws IOException {
+        for (List<RowProblems.RowProblem> rows = unpaidRows.readNext(READ_BATCH_SIZE);
+                !rows.isEmpty();
+                rows = unpaidRows.readNext(READ_BATCH_SIZE)) {
+            rows.forEach(problems::add);
         }
     }
 
@@ -144,5 +188,10 @@ final class RowResults {
 
     synchronized Map<Remark, Long> getRemarkCounts() {
         return remarkCounts;
+    }
+
+    @Override
+    public void close() throws IOException {
+        unpaidRows.close();
     }
 }

@@ -96,7 +96,7 @@ final class SettlementWaiter {
         }
     }
 
-    private static String describeCause(@Nullable Payout payout) {
+    static String describeCause(@Nullable Payout payout) {
         if (payout == null) {
             return "a restore or a forced failover has lost the payout. Run the file again.";
         }
@@ -113,6 +113,7 @@ final class SettlementWaiter {
                                 payout.bankReturn() == null ? "declined" : "returned",
                                 code == null ? "" : " with the code " + code);
             case CANCELLED -> "it was cancelled";
+            case UNCERTAIN -> "it may have reached the bank, and waits for a receipt or an operator";
             default -> "it did not settle within --wait-timeout";
         };
     }

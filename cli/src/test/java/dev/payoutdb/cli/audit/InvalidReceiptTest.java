@@ -91,6 +91,15 @@ class InvalidReceiptTest {
     }
 
     @Test
+    void findsReceiptOfTheRangeThatIsLoggedAfterALaterOne() throws IOException {
+        String later = VALID.replace("}", ", \"received_at\": \"2027-02-01T00:00:00Z\"}");
+        String earlier = later.replace("\"a\"", "\"b\"").replace("r1", "r2").replace("2027-02", "2026-12");
+
+        assertThat(runAudit(List.of(later, earlier), 4, "--before=2027-01-01").findValuesAsText("kind"))
+                .containsExactly("receipt_without_payout");
+    }
+
+    @Test
     void ignoresReturnOnlyOfAcceptedReceipt() throws IOException {
         String accepted = OTHER.replace("\"b\"", "\"earlier\"");
         String bankReturn =
@@ -171,14 +180,19 @@ class InvalidReceiptTest {
         String path = exchange.getRequestURI().getPath();
         boolean isFirstPage =
                 !new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("cursor");
-        String nextCursor = path.equals("/v1/receipts/lookup") && isFirstPage ? "\"second\"" : "null";
+        String query = String.valueOf(exchange.getRequestURI().getQuery());
+        // A log whose first receipt has a time gives that receipt a page of its own.
+        boolean endsAtFirstReceipt = path.equals("/v1/receipts")
+                && !query.matches(".*(cursor|after)=.*")
+                && log.stream().limit(1).anyMatch(receipt -> receipt.contains("received_at"));
+        String nextCursor = (path.equals("/v1/receipts/lookup") && isFirstPage) || endsAtFirstReceipt ? "\"second\"" : "null";
         String items = switch (path) {
             case "/v1/shards" -> "{\"shard\": 0, \"epoch\": 1, \"nodes\": []}";
             case "/v1/payouts" ->
                 "{" + FIELDS + ", \"state\": \"paid\", \"commit\": {\"shard\": 0, \"epoch\": 1, \"position\": 2}}";
 
             case "/v1/receipts" ->
-                String.join(",", selectAfter(log, exchange.getRequestURI().getQuery()));
+                endsAtFirstReceipt ? log.getFirst() : String.join(",", selectAfter(log, query));
             case "/v1/receipts/lookup" ->
                 String.join(
                         ",",
@@ -209,7 +223,7 @@ class InvalidReceiptTest {
 
     private static List<String> selectAfter(List<String> log, String query) {
         if (!query.contains("after=")) {
-            return log;
+            return query.contains("cursor=") ? log.subList(1, log.size()) : log;
         }
         String afterId = query.replaceAll(".*after=([^&]*).*", "\"$1\"");
         return log.stream()

@@ -7,8 +7,10 @@ import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import java.time.LocalDate;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InstructionColumnTest {
     private static final LocalDate TODAY = LocalDate.of(2027, 1, 9);
@@ -54,7 +56,26 @@ class InstructionColumnTest {
                 "Approved (Yes/No)|Yes|Denied",
                 "Transaction D/C|C|D",
                 "Notes|Leave cancelled|Payment cancelled",
-                "Zahlungsdatum|05.01.2027|15.02.2027"
+                "Zahlungsdatum|05.01.2027|15.02.2027",
+                "Ausführungsdatum|05.01.2027|01.02.2027",
+                "支払日|2027年1月8日|2027年1月25日",
+                "Gesperrt|Nein|Ja",
+                "Zahlsperre|''|X",
+                "Freigabe (J/N)|J|N",
+                "Soll/Haben|H|S",
+                "Buchungsart|Gutschrift|Lastschrift",
+                "Paiement bloqué|Non|Oui",
+                "Statut|Validé|En attente",
+                "No pagar|0|1",
+                "Estado|Aprobado|Retenido",
+                "Aprovado|Sim|Não",
+                "Sospeso|No|Sì",
+                "Niet betalen|Nee|Ja",
+                "Wstrzymane|Nie|Tak",
+                "Статус|Оплатить|Не платить",
+                "支払保留|なし|あり",
+                "状态|正常|冻结",
+                "지급 보류|아니오|예"
             })
     void refusesOnlyCellThatStopsPayment(String header, String harmlessCell, String stoppingCell) {
         assertThatCode(() -> checkCell(header, harmlessCell)).doesNotThrowAnyException();
@@ -90,10 +111,22 @@ class InstructionColumnTest {
                 "Date To|2027-01-31",
                 "Work Permit Until|2029-01-01",
                 "Shareholder|Yes",
-                "Department|Debit"
+                "Department|Debit",
+                "Abteilung|Vertrieb",
+                "Teilzeit|Ja",
+                "ISR retenido|$1,120.50",
+                "Horas aprobadas|0",
+                "Estado|Jalisco",
+                "Eintrittsdatum|01.02.2019"
             })
     void acceptsDescriptiveColumn(String header, String cell) {
         assertThatCode(() -> checkCell(header, cell)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(value = "No rule knows the words of this language", withExceptions = AssertionError.class)
+    void refusesHoldInLanguageWithoutRules() {
+        assertThatThrownBy(() -> checkCell("Maksukielto", "Kyllä")).hasMessageContaining("--ignore-column");
     }
 
     private static void checkCell(String header, String cell) throws InvalidRowException {

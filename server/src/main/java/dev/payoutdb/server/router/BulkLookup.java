@@ -1,38 +1,31 @@
 package dev.payoutdb.server.router;
 
-import dev.payoutdb.core.proto.StoredPayout;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
-/** Reads many payouts, a window at a time, so that one request does not fill the nodes' queues. */
-final class BulkLookup {
+/** Makes one read for each of many keys, a window at a time, so that one request does not fill the nodes' queues. */
+final class BulkLookup<T> {
     private static final int WINDOW_SIZE = 1_000;
-    private static final Result<StoredPayout> NO_HEAP = new Result.Failure<>(new RouterError(
-            ErrorCode.OVERLOADED,
-            "The router has no buffer space for this payout now. Retry later.",
-            false,
-            1_000,
-            "",
-            ""));
 
     private final ClientRead read;
     private final List<String> keys;
-    private final Predicate<StoredPayout> reserveHeap;
-    private final Consumer<BatchResponse<StoredPayout>> callback;
-    private final List<Result<StoredPayout>> results;
+    private final BiConsumer<String, Consumer<Result<T>>> keyReader;
+    private final Consumer<BatchResponse<T>> callback;
+    private final List<Result<T>> results;
     private int startedCount;
     private int finishedCount;
     private boolean starting;
 
+    /** {@code keyReader} reads one key through {@code read}. */
     BulkLookup(
             ClientRead read,
             List<String> keys,
-            Predicate<StoredPayout> reserveHeap,
-            Consumer<BatchResponse<StoredPayout>> callback) {
-        this.reserveHeap = reserveHeap;
+            BiConsumer<String, Consumer<Result<T>>> keyReader,
+            Consumer<BatchResponse<T>> callback) {
+        this.keyReader = keyReader;
         this.read = read;
         this.keys = keys;
         this.callback = callback;
@@ -44,12 +37,8 @@ final class BulkLookup {
         starting = true;
         while (startedCount < keys.size() && startedCount - finishedCount < WINDOW_SIZE) {
             int index = startedCount++;
-            read.readPayout(keys.get(index), null, result -> {
-                results.set(
-                        index,
-                        result instanceof Result.Success<StoredPayout>(StoredPayout payout) && !reserveHeap.test(payout)
-                                ? NO_HEAP
-                                : result);
+            keyReader.accept(keys.get(index), result -> {
+                results.set(index, result);
                 finishedCount++;
                 if (!starting) {
                     startReads();

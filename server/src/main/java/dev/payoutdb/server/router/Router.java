@@ -22,6 +22,7 @@ import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Router {
     public static final int MAX_BATCH_SIZE = 10_000;
+
+    private static final Result<StoredPayout> NO_HEAP = new Result.Failure<>(new RouterError(
+            ErrorCode.OVERLOADED,
+            "The router has no buffer space for this payout now. Retry later.",
+            false,
+            1_000,
+            "",
+            ""));
 
     private final Environment environment;
     private final NodeDirectory directory;
@@ -142,7 +151,35 @@ public final class Router {
             Predicate<StoredPayout> reserveHeap,
             Consumer<BatchResponse<StoredPayout>> callback) {
         checkArgument(idempotencyKeys.size() <= MAX_BATCH_SIZE, "Too many idempotencyKeys: %s", idempotencyKeys.size());
-        new BulkLookup(createRead(options), idempotencyKeys, reserveHeap, callback).startReads();
+        ClientRead read = createRead(options);
+        BiConsumer<String, Consumer<Result<StoredPayout>>> keyReader = (key, onResult) -> read.readPayout(
+                key,
+                null,
+                result -> onResult.accept(
+                        result instanceof Result.Success<StoredPayout>(StoredPayout payout) && !reserveHeap.test(payout)
+                                ? NO_HEAP
+                                : result));
+        new BulkLookup<>(read, idempotencyKeys, keyReader, callback).startReads();
+    }
+
+    /** Reads the keys of the {@code limit} newest payouts of each account, newest first. */
+    public void readAccountKeys(
+            List<String> accountIds, int limit, ReadOptions options, Consumer<BatchResponse<List<String>>> callback) {
+        checkBatchSize(Math.multiplyExact(accountIds.size(), limit));
+        ClientRead read = createRead(options);
+        BiConsumer<String, Consumer<Result<List<String>>>> accountReader = (accountId, onResult) ->
+                read.listPayouts(accountId, "", limit, new ArrayList<>(), result -> onResult.accept(selectKeys(result)));
+        new BulkLookup<>(read, accountIds, accountReader, callback).startReads();
+    }
+
+    private static Result<List<String>> selectKeys(Result<PayoutPage> result) {
+        return switch (result) {
+            case Result.Success<PayoutPage>(PayoutPage page) ->
+                new Result.Success<>(page.payouts().stream()
+                        .map(payout -> payout.getEvidence().getIdempotencyKey())
+                        .toList());
+            case Result.Failure<PayoutPage> failure -> new Result.Failure<>(failure.error());
+        };
     }
 
     public void readAccount(String accountId, ReadOptions options, Consumer<Response<StoredAccount>> callback) {

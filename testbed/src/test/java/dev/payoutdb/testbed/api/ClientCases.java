@@ -127,6 +127,22 @@ abstract class ClientCases {
     }
 
     @Test
+    void readsTheNewestKeysOfSeveralAccounts() {
+        List<ObjectNode> payouts = ApiFixture.createPayroll("history", 3);
+        payouts.forEach(payout -> api.submit(List.of(payout.put("account_id", "history"))));
+        Map<String, List<String>> body = Map.of("account_ids", List.of("history", "", "no-history"));
+
+        JsonNode results = client.post("/v1/account-key-lookups?limit=2", body)
+                .expectStatus(200)
+                .get("results");
+
+        assertThat(results.at("/0/idempotency_keys").valueStream().map(JsonNode::asText))
+                .containsExactlyElementsOf(getKeys(payouts.reversed().subList(0, 2)));
+        assertThat(results.findValuesAsText("code")).containsExactly("invalid_request", "not_found");
+        client.post("/v1/account-key-lookups?limit=5000", body).expectProblem(400, "invalid_request");
+    }
+
+    @Test
     void writesReadsAndListsTheLargestBatch() {
         List<ObjectNode> payouts = ApiFixture.createPayroll("largest", 10_000);
 

@@ -110,6 +110,7 @@ final class Routes {
         addPost("/v1/payouts", CLIENT_WRITE, endpoints::createPayout);
         addPost("/v1/payout-batches", CLIENT_WRITE, endpoints::createPayoutBatch);
         addPost("/v1/payout-lookups", CLIENT_READ, endpoints::lookUpPayouts, STALENESS);
+        addPost("/v1/account-key-lookups", CLIENT_READ, endpoints::lookUpAccountKeys, STALENESS, LIMIT);
         addGet(
                 "/v1/accounts/{account_id}/payouts",
                 CLIENT_READ,

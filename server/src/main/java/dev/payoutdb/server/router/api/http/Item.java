@@ -57,11 +57,19 @@ public record Item<T>(@Nullable T value, @Nullable Problem problem) {
     /** Replies <code>{"results": [{"payout": ...} or {"error": ...}]}</code>. */
     public static <T> void replyResults(Exchange exchange, List<Item<T>> items, ItemWriter<T> writer)
             throws IOException {
+        replyResultFields(exchange, items, (json, value) -> {
+            json.writeFieldName("payout");
+            writer.write(json, value);
+        });
+    }
+
+    /** As {@link #replyResults}, with the fields that {@code fieldWriter} writes for a value. */
+    public static <T> void replyResultFields(Exchange exchange, List<Item<T>> items, ItemWriter<T> fieldWriter)
+            throws IOException {
         ItemWriter<Item<T>> resultWriter = (json, item) -> {
             json.writeStartObject();
             if (item.problem == null) {
-                json.writeFieldName("payout");
-                writer.write(json, item.getOrThrow());
+                fieldWriter.write(json, item.getOrThrow());
             } else {
                 json.writeFieldName("error");
                 item.problem.write(json, exchange.isWrite());

@@ -151,6 +151,41 @@ public final class ClientEndpoints {
         }
     }
 
+    public void lookUpAccountKeys(Exchange exchange) {
+        ReadOptions options = createReadOptions(exchange);
+        int limit = exchange.getQuery().getLimit();
+        Continuation<List<Item<List<String>>>> reply = results -> Item.replyResultFields(
+                exchange, results, (json, keys) -> JsonValues.writeStrings(json, "idempotency_keys", keys));
+        BiConsumer<List<String>, Consumer<BatchResponse<List<String>>>> read = (accountIds, callback) -> admitRead(
+                exchange, accountIds.size() * limit, () -> router.readAccountKeys(accountIds, limit, options, callback));
+        Continuation<List<Item<String>>> lookUp = items -> {
+            if (items.size() * limit > ApiLimits.MAX_ITEM_COUNT) {
+                throw Problem.createInvalidField(
+                        "account_ids",
+                        "must have at most %d items with limit=%d".formatted(ApiLimits.MAX_ITEM_COUNT / limit, limit));
+            }
+            exchange.reserveItems(items.size() * (limit - 1));
+            callBatch(exchange, items, read, reply);
+        };
+        BodyReader.read(
+                exchange,
+                ApiLimits.MAX_BATCH_BODY_BYTES,
+                body -> JsonBody.readArray(exchange, body, "account_ids", ClientEndpoints::readAccountItem, lookUp));
+    }
+
+    private static Item<String> readAccountItem(JsonParser parser) throws IOException {
+        if (parser.currentToken() != JsonToken.VALUE_STRING) {
+            throw Problem.createInvalidField("account_ids", "must contain only strings");
+        }
+        String accountId = parser.getText();
+        try {
+            PayoutValidator.validateAccountId("account_id", accountId);
+            return Item.succeed(accountId);
+        } catch (InvalidPayoutException e) {
+            return Item.fail(Problem.from(e));
+        }
+    }
+
     /** Passes the valid items to {@code call}, and continues with its results among the problems of the others. */
     private static <T, R> void callBatch(
             Exchange exchange,

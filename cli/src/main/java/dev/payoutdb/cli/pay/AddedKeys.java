@@ -1,0 +1,68 @@
+package dev.payoutdb.cli.pay;
+
+import com.google.common.collect.Iterators;
+import dev.payoutdb.cli.support.PayoutLookup;
+import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutRequest;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the keys that {@code --add-rows} records. A run is never fully paid while a recorded key has no payout in it, so a key
+ * that may never get one is left out or refused.
+ */
+final class AddedKeys {
+    private static final int LOOKUP_BATCH_SIZE = 5_000;
+
+    private AddedKeys() {}
+
+    /** Returns the keys to record, and adds each row whose key belongs to another wage to {@code problems}. It needs every shard. */
+    static Iterable<String> selectKeys(PayoutdbClient client, String payRun, Payroll payroll, RowProblems problems) {
+        BitSet omittedRowNumbers = new BitSet();
+        Iterators.partition(payroll.streamRows().iterator(), LOOKUP_BATCH_SIZE).forEachRemaining(rows -> {
+            Map<String, Payout> payouts = PayoutLookup.findPayouts(client, listKeys(rows));
+            for (PayrollRow row : rows) {
+                PayoutRequest request = row.request();
+                Payout stored = payouts.get(request.idempotencyKey());
+                if (stored != null && !payRun.equals(stored.payRunId()) && !isSameWage(request, stored)) {
+                    problems.add(new RowProblems.RowProblem(
+                            row.rowNumber(),
+                            request.idempotencyKey(),
+                            "invalid",
+                            "its key %s belongs to a payout outside this pay run, with another account or amount"
+                                    .formatted(request.idempotencyKey())));
+                } else if ((stored != null && stored.payRunId() != null && !payRun.equals(stored.payRunId()))
+                        || (request.replaces() != null && !isOwedOutsideRun(payouts.get(request.replaces()), payRun))) {
+                    omittedRowNumbers.set(Math.toIntExact(row.rowNumber()));
+                }
+            }
+        });
+        return () -> payroll.streamRows()
+                .filter(row -> !omittedRowNumbers.get(Math.toIntExact(row.rowNumber())))
+                .map(row -> row.request().idempotencyKey())
+                .iterator();
+    }
+
+    private static List<String> listKeys(List<PayrollRow> rows) {
+        return rows.stream()
+                .flatMap(row -> Stream.of(row.request().idempotencyKey(), row.request().replaces()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static boolean isSameWage(PayoutRequest request, Payout payout) {
+        return request.accountId().equals(payout.accountId())
+                && request.amountMinor() == payout.amountMinor()
+                && request.currency().equals(payout.currency());
+    }
+
+    /** A failed payout of the run itself stays owed until it is replaced, so its replacement needs no record. */
+    private static boolean isOwedOutsideRun(@Nullable Payout original, String payRun) {
+        return original != null && original.owed() && !payRun.equals(original.payRunId());
+    }
+}
