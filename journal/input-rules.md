@@ -58,7 +58,7 @@ a process started, so the list is explicit.
 Refusing every unknown column is the safest rule, and would break every file with a department. Refusing by header alone
 breaks a file whose `Transaction Type` is always `Credit`. So the header selects a rule, and each cell must pass it. Flags and
 statuses have a list of harmless values, and free text has a list of harmful ones. A date passes only if no reading of it,
-day first or month first, is in the future. Headers in other languages are not recognized.
+day first or month first, is in the future. Other languages have [a smaller set of rules](bugs/non-english-hold-columns.md).
 
 `uncertain resolve --as` does use the strict rule, because its files are rare, and a wrong cancellation pays twice.
 

@@ -20,6 +20,8 @@ payouts each have a plain index, which costs nothing for a payout that is paid.
 
 ## Finding a time in the bank's log
 
+This search now needs `--assume-ordered-log`, because it [missed receipts that were out of order](bugs/ranged-audit-trusts-log-order.md).
+
 The provider's API can continue after a receipt ID, but cannot seek to a time. Looking up only our own keys would miss the most
 important finding, a receipt without a payout. So the audit searches shard 0 for a payout from shortly before the range, checks by the bank's
 own clock that its receipt precedes the range, and reads the log from there. If it finds none, it reads from the start, which is slow but right.

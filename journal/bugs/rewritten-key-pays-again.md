@@ -29,7 +29,7 @@ original, with no way to pay them. A date must now be valid and gain only a day 
 - Matching on destination and amount alone. The API shows four digits of an account number, so two workers of a large run often match.
   That criterion needs an account ID that a spreadsheet may have rewritten, and no criterion counts if several accounts of the run share it.
 
-**Cost.** One read for each compared account: the first 1,000 rows, and every new row whose own key is not plain text. A numeric key
+**Cost** before [a later fix](retyped-key-after-the-sample.md). One read for each compared account: the first 1,000 rows, and every new row whose own key is not plain text. A numeric key
 with a numeric account ID adds up to 13 lookups, and waits while one of their shards is down. On a loaded machine, 100,000 such rows took about 100 s
 with one batch at a time, and 11 s with plain keys; four batches now run at once. A run with several files is listed, and needs every shard. Keys of one account that differ only in case or punctuation are refused.
 

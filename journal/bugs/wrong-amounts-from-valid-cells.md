@@ -13,7 +13,7 @@
 **Rejected.** Treating a labelled row with an account number as a total would silently skip a worker if the guess is wrong. My first
 fix compared the last amount's length with the others', to spare whole files that lack the line break. That still paid 125,000 for 1,250,000 yen beside wages of six digits.
 
-**What remains.** A cut between two rows, or in a last bank number that stays as long as every other, leaves a file that is byte for byte
+**What remains.** A cut in a last bank number has [its own fix](cut-last-bank-number.md). A cut between two rows leaves a file that is byte for byte
 a possible whole one. No check of the file can tell them apart. Only a control total finds missing rows, and requiring one would refuse every clean file.
 
 **Cost.** A wage that happens to be the sum of the rows before it needs `--expect-count` or `--expect-total`. A file without a final

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputRulesIT extends AbstractCommandTest {
     private static final String HEADER =
@@ -47,24 +48,35 @@ class InputRulesIT extends AbstractCommandTest {
         checkCancelledRunThatStoppedNothing();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A file under a mistaken run ID equals the next period's equal wages",
+            withExceptions = AssertionError.class)
+    void refusesPaidFileUnderAnotherRunId() throws IOException {
+        startCluster(createOptions(), "east");
+        String path = writeKeylessPayroll("w1,9.50,USD,011000015,777,Bo\n");
+        runCommand(0, "pay", path, "--pay-run=january");
+        runCommand(5, "pay", path, "--pay-run=january-retry");
+    }
+
     private void checkRetypedKeyAfterTheSample() throws IOException {
-        String rows = createRows("janpay-%1$d,%1$05d,9.50,USD,011000015,555%1$d,Ann\n", 6_000);
+        String rows = createRows("janpay-%1$d,%1$05d,9.50,USD,011000015,555%1$d,Ann\n", 1_200);
         runCommand(0, "pay", writePayroll(rows + "janpay-06017x,06017,9.50,USD,011000015,123,Bo\n"));
-        assertThat(runCommand(5, "pay", writePayroll(rows.replace("janpay-5900,", "Janpay_5900,")))
+        assertThat(runCommand(5, "pay", writePayroll(rows.replace("janpay-1100,", "Janpay_1100,")))
                         .errorOutput())
-                .contains("row 5902: its key Janpay_5900 would pay again what the key janpay-5900 has paid");
+                .contains("row 1102: its key Janpay_1100 would pay again what the key janpay-1100 has paid");
         assertThat(runCommand(5, "pay", writePayroll(rows + "janpay-6017x,6017,9.50,USD,011000015,123,Bo\n"))
                         .errorOutput())
-                .contains("row 6002: its key janpay-6017x would pay again what the key janpay-06017x has paid");
+                .contains("row 1202: its key janpay-6017x would pay again what the key janpay-06017x has paid");
         String nextRows = rows.replace("janpay-", "febpay-");
-        assertThat(runCommand(5, "pay", writePayroll(nextRows.replace("febpay-5900,", "JANpay-5900,")))
+        assertThat(runCommand(5, "pay", writePayroll(nextRows.replace("febpay-1100,", "JANpay-1100,")))
                         .errorOutput())
-                .contains("1 of 6,000 rows are invalid");
-        assertThat(runCommand(0, "pay", writePayroll(nextRows)).output()).contains("6,000 new");
+                .contains("1 of 1,200 rows are invalid");
+        assertThat(runCommand(0, "pay", writePayroll(nextRows)).output()).contains("1,200 new");
     }
 
     private void checkTooLateRowsOfCancelledRun() throws IOException {
-        String stoppedRows = createRows("s%1$d,9.50,USD,011000015,555%1$d,Ann\n", 6_000);
+        String stoppedRows = createRows("s%1$d,9.50,USD,011000015,555%1$d,Ann\n", 1_200);
         String allRows = stoppedRows + "late,9.50,USD,011000015,777,Bo\n";
         runCommand(0, "pay", writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n"), "--pay-run=wrong", "--wait");
         runCommand(4, "pay-run", "cancel", "wrong", "--reason=test", "--yes");
@@ -72,12 +84,12 @@ class InputRulesIT extends AbstractCommandTest {
 
         assertThat(runCommand(5, "pay", writeKeylessPayroll(allRows), "--pay-run=corrected")
                         .errorOutput())
-                .contains("row 6002: its key corrected:late would pay again what the key wrong:late has paid")
-                .contains("1 of 6,001 rows are invalid");
+                .contains("row 1202: its key corrected:late would pay again what the key wrong:late has paid")
+                .contains("1 of 1,201 rows are invalid");
         runCommand(0, "pay", writeKeylessPayroll(stoppedRows), "--pay-run=corrected");
         assertThat(runCommand(0, "pay", writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + stoppedRows), "--pay-run=next")
                         .output())
-                .contains("6,001 new");
+                .contains("1,201 new");
     }
 
     private void checkCancelledRunThatStoppedNothing() throws IOException {

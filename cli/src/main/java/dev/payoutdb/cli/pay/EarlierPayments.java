@@ -54,7 +54,7 @@ final class EarlierPayments {
 
     private static final int LONG_HISTORY_LENGTH = 2_000;
     private static final int BATCH_SIZE = 1_000;
-    private static final int CONCURRENT_BATCH_COUNT = 4;
+    private static final int CONCURRENT_BATCH_COUNT = 12;
     private static final String INVALID_ROW_CODE = "invalid_row";
 
     /** {@code row} is refused if the payout of {@code key} may pay its worker, and {@code refusal} returns a problem for it. */
@@ -141,27 +141,29 @@ final class EarlierPayments {
             throws IOException, InterruptedException {
         payroll.rewindRows();
         AtomicBoolean isUnreachable = new AtomicBoolean();
+        Tasks.BatchProcessor<PayrollRow> checker = rows -> {
+            Map<Long, Problem> errors = client == null ? Map.of() : checkRows(client, rows);
+            if (client != null && errors.values().stream().anyMatch(Problem::isUnanswered)) {
+                // The client now prefers another router.
+                errors = checkRows(client, rows);
+                if (errors.values().stream().anyMatch(Problem::isUnanswered)) {
+                    isUnreachable.set(true);
+                }
+            }
+            for (PayrollRow row : rows) {
+                Problem error = errors.get(row.rowNumber());
+                String cause = client == null
+                        ? row.creationRefusal()
+                        : error != null && error.code().equals(INVALID_ROW_CODE) ? error.detail() : null;
+                if (cause != null) {
+                    problems.add(new RowProblems.RowProblem(
+                            row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
+                }
+            }
+        };
+        checker.processBatch(payroll.readRows(SAMPLE_ROW_COUNT));
         Tasks.processBatches(
-                () -> isUnreachable.get() ? List.of() : payroll.readRows(BATCH_SIZE), CONCURRENT_BATCH_COUNT, rows -> {
-                    Map<Long, Problem> errors = client == null ? Map.of() : checkRows(client, rows);
-                    if (client != null && errors.values().stream().anyMatch(Problem::isUnanswered)) {
-                        // The client now prefers another router.
-                        errors = checkRows(client, rows);
-                        if (errors.values().stream().anyMatch(Problem::isUnanswered)) {
-                            isUnreachable.set(true);
-                        }
-                    }
-                    for (PayrollRow row : rows) {
-                        Problem error = errors.get(row.rowNumber());
-                        String cause = client == null
-                                ? row.creationRefusal()
-                                : error != null && error.code().equals(INVALID_ROW_CODE) ? error.detail() : null;
-                        if (cause != null) {
-                            problems.add(new RowProblems.RowProblem(
-                                    row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
-                        }
-                    }
-                });
+                () -> isUnreachable.get() ? List.of() : payroll.readRows(BATCH_SIZE), CONCURRENT_BATCH_COUNT, checker);
     }
 
     /** Checks those {@code rows} that have not passed yet. Returns, by row number, why a row is invalid or could not be checked. */
