@@ -1,6 +1,6 @@
 # A rejected key of `--add-rows` kept a run from being fully paid
 
-**Found by** a model, reviewing the fix of [false "fully paid" answers](fully-paid-with-unpaid-rows.md).
+**Found by** a model, after the fix of [false "fully paid" answers](fully-paid-with-unpaid-rows.md).
 
 **Symptom.** An added row named a paid payout in `replaces`, and was rejected. Every wage was paid, and the run had a missing row for good.
 

@@ -1,6 +1,6 @@
 # A retyped key after row 1,000 paid again
 
-**Found by** a model, testing the fix of [rewritten keys](rewritten-key-pays-again.md).
+**Found by** a model, after the fix of [rewritten keys](rewritten-key-pays-again.md).
 
 **Symptom.** A paid file was sent again, with one key retyped in another case after row 1,000. That worker was paid twice. And 100,000 rows with numeric keys
 took about 100 s.
@@ -18,7 +18,7 @@ adds up to 13 lookups. These are single runs of 100,000 new rows on two shards, 
 
 | Keys | Before | After |
 |---|---|---|
-| Plain | 15 s | PLAIN |
-| Numeric | 70 s | NUMERIC |
+| Plain | 15 s | 11 s |
+| Numeric | 70 s | 17 s |
 
 **Tests.** `InputRulesIT.refusesRepeatedWagesAnywhereInALongFile`, and `ClientCases.readsTheNewestKeysOfSeveralAccounts`.

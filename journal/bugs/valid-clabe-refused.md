@@ -1,6 +1,6 @@
 # A valid CLABE was refused as rounded
 
-**Found by** a model, reviewing the fix of [damaged bank numbers](damaged-bank-numbers.md).
+**Found by** a model, after the fix of [damaged bank numbers](damaged-bank-numbers.md).
 
 **Symptom.** `002180001234567870` was refused for its zero after the 15th significant digit. One in ten of the CLABEs that start with `00` ends so.
 

@@ -87,7 +87,11 @@ class InputRulesIT extends AbstractCommandTest {
                 .contains("row 1202: its key corrected:late would pay again what the key wrong:late has paid")
                 .contains("1 of 1,201 rows are invalid");
         runCommand(0, "pay", writeKeylessPayroll(stoppedRows), "--pay-run=corrected");
-        assertThat(runCommand(0, "pay", writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + stoppedRows), "--pay-run=next")
+        assertThat(runCommand(
+                                0,
+                                "pay",
+                                writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + stoppedRows),
+                                "--pay-run=next")
                         .output())
                 .contains("1,201 new");
     }

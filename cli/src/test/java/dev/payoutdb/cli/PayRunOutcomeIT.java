@@ -114,7 +114,8 @@ class PayRunOutcomeIT extends AbstractCommandTest {
             submitPayout("chain", "chain-2", "chain-1");
             runCommand(0, "pay", file.toString());
             client.openSession().cancelPayout("chain-2", "test");
-            assertThat(runCommand(4, "pay", file.toString(), "--report=" + report).errorOutput())
+            assertThat(runCommand(4, "pay", file.toString(), "--report=" + report)
+                            .errorOutput())
                     .contains("will not be paid: 1");
         });
         assertThat(Files.readAllLines(report)).last().asString().startsWith("2,\"chain-2\",cancelled,");

@@ -135,7 +135,9 @@ public final class AuditCommand extends OperatorCommand {
         long expectedRecordCount = 2 * sources.estimatePayoutCount(range);
         try (SpillPartitions<AuditRecord> partitions = new SpillPartitions<>(expectedRecordCount, AuditRecord.CODEC)) {
             Auditor auditor = new Auditor(
-                    range.equals(TimeRange.ALL) ? sources : new TimeRangeAuditSources(sources, range, assumesOrderedLog),
+                    range.equals(TimeRange.ALL)
+                            ? sources
+                            : new TimeRangeAuditSources(sources, range, assumesOrderedLog),
                     Duration.ofSeconds(settleTimeoutSeconds),
                     partitions);
             try (Progress progress = terminal.startProgress("Reading payouts and receipts", expectedRecordCount)) {

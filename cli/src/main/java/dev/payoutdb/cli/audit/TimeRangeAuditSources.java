@@ -34,8 +34,8 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
 
     @Override
     public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
-        Listing<Receipt> log =
-                all.provider().listReceipts(afterReceiptId == null && isLogOrdered ? findEarlierReceiptId() : afterReceiptId);
+        Listing<Receipt> log = all.provider()
+                .listReceipts(afterReceiptId == null && isLogOrdered ? findEarlierReceiptId() : afterReceiptId);
         String cursor = null;
         do {
             Page<Receipt> page = log.getPage(cursor, Listing.MAX_PAGE_SIZE);
@@ -43,7 +43,9 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
                     .filter(receipt ->
                             receipt.findReceivedAt().map(range::contains).orElse(true))
                     .toList()));
-            cursor = isLogOrdered && !page.data().isEmpty() && page.data().stream().allMatch(this::isAfterRange)
+            cursor = isLogOrdered
+                            && !page.data().isEmpty()
+                            && page.data().stream().allMatch(this::isAfterRange)
                     ? null
                     : page.nextCursor();
         } while (cursor != null);

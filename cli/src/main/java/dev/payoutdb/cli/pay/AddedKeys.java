@@ -50,7 +50,8 @@ final class AddedKeys {
 
     private static List<String> listKeys(List<PayrollRow> rows) {
         return rows.stream()
-                .flatMap(row -> Stream.of(row.request().idempotencyKey(), row.request().replaces()))
+                .flatMap(row ->
+                        Stream.of(row.request().idempotencyKey(), row.request().replaces()))
                 .filter(Objects::nonNull)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.pay;
 
-
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
@@ -64,7 +63,9 @@ final class CancelledRuns {
         String runId = equalPayouts.isEmpty() ? null : equalPayouts.getFirst().payRunId();
         OpenRun run = runId == null
                 ? null
-                : openRunsById.computeIfAbsent(runId, _ -> readOpenRun(client, runId)).orElse(null);
+                : openRunsById
+                        .computeIfAbsent(runId, _ -> readOpenRun(client, runId))
+                        .orElse(null);
         if (run == null) {
             return null;
         }
@@ -121,8 +122,9 @@ final class CancelledRuns {
                 .filter(Objects::nonNull)
                 .toList();
         long repaidCount = newestPayouts.stream()
-                .filter(payout ->
-                        !runId.equals(payout.payRunId()) && !isInFileRun(payout) && EarlierPayments.mayPayWorker(payout))
+                .filter(payout -> !runId.equals(payout.payRunId())
+                        && !isInFileRun(payout)
+                        && EarlierPayments.mayPayWorker(payout))
                 .count();
         return 2 * repaidCount > newestPayouts.size()
                 ? Optional.empty()

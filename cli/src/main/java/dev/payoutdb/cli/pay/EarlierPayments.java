@@ -10,8 +10,8 @@ import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
-import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.AccountKeys;
+import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
@@ -21,15 +21,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -183,14 +183,18 @@ final class EarlierPayments {
             }
         }
         if (!allowsRepeatedWages) {
-            compareCancelledRuns(client, newRows.stream().filter(this::isSampled).toList(), histories, errors);
+            compareCancelledRuns(
+                    client, newRows.stream().filter(this::isSampled).toList(), histories, errors);
         }
         compareCandidates(
                 client,
                 newRows.stream()
-                        .flatMap(row -> listCandidates(
-                                row, requireNonNull(histories.get(row.request().accountId())))
-                                .stream())
+                        .flatMap(row ->
+                                listCandidates(
+                                        row,
+                                        requireNonNull(
+                                                histories.get(row.request().accountId())))
+                                        .stream())
                         .toList(),
                 errors);
         uncheckedRows.stream()
@@ -208,9 +212,8 @@ final class EarlierPayments {
 
     /** Removes the error of each row that has a payout, because its submission is a replay. */
     private static void acceptStoredRows(PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
-        List<PayrollRow> failedRows = rows.stream()
-                .filter(row -> errors.containsKey(row.rowNumber()))
-                .toList();
+        List<PayrollRow> failedRows =
+                rows.stream().filter(row -> errors.containsKey(row.rowNumber())).toList();
         List<Result> results = PayoutLookup.lookUpPayouts(
                 client,
                 failedRows.stream().map(row -> row.request().idempotencyKey()).toList());
@@ -291,7 +294,9 @@ final class EarlierPayments {
         Collection<List<PayrollRow>> accounts = groupByAccount(rows);
         List<String> keys = accounts.stream()
                 .flatMap(accountRows ->
-                        requireNonNull(histories.get(accountRows.getFirst().request().accountId())).stream()
+                        requireNonNull(histories.get(
+                                        accountRows.getFirst().request().accountId()))
+                                .stream()
                                 .limit(SHORT_HISTORY_LENGTH + 2L * accountRows.size()))
                 .toList();
         Map<String, List<Payout>> payoutsByAccount = PayoutLookup.lookUpPayouts(client, keys).stream()

@@ -79,7 +79,8 @@ final class IdentifierCells {
     static boolean isClabe(String number) {
         return CLABE.matcher(number).matches()
                 && IntStream.range(0, number.length())
-                                        .map(index -> (number.charAt(index) - '0') * CLABE_WEIGHTS[index % CLABE_WEIGHTS.length])
+                                        .map(index -> (number.charAt(index) - '0')
+                                                * CLABE_WEIGHTS[index % CLABE_WEIGHTS.length])
                                         .sum()
                                 % 10
                         == 0;

@@ -111,7 +111,8 @@ final class InstructionColumn {
         isDayFirstExecutionDate = NonEnglishInstructions.isExecutionDate(words);
         Predicate<String> nonEnglishRule =
                 LABEL_NAME.test(words) ? _ -> true : NonEnglishInstructions.selectValueRule(words);
-        permitsPayment = isExecutionDate ? _ -> true : selectValueRule(words, subject).and(nonEnglishRule);
+        permitsPayment =
+                isExecutionDate ? _ -> true : selectValueRule(words, subject).and(nonEnglishRule);
     }
 
     /** {@code subject} has those {@code words} of the header that are not neutral. */

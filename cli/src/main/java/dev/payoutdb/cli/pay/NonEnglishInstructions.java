@@ -15,14 +15,15 @@ final class NonEnglishInstructions {
     private static final String PAYMENT =
             "(aus)?zahlung|paiement|virement|pago|pagamento|bonifico|betaling|betalning|platnosc|wyplata|odeme|платеж|выплата|оплата";
 
-    private static final String STOP = "gesperrt|\\w*sperre|sperr(kennzeichen|vermerk|grund)|zuruck(ge)?halten|zuruckgestellt|angehalten"
-            + "|storn(o|iert|ierung|at[oa])|(ruck)?lastschrift|ruckbuchung|nicht (aus|be)?zahlen|nicht uberweisen|(bereits|schon) (be|ge)zahlt"
-            + "|bloquee?|blocage|suspendue?|annulee?|en attente|ne pas (payer|verser)|deja payee?"
-            + "|bloquead[oa]|bloque[i]?o|retenid[oa]|retid[oa]|suspendid[oa]|suspens[oa]|anulad[oa]|cancelad[oa]|estorn(o|ad[oa])|en espera|em espera"
-            + "|n(o|ao) pagar|ya pagad[oa]|ja pag[oa]|bloccat[oa]|sospes[oa]|annullat[oa]|non pagare|gia pagat[oa]"
-            + "|geblokkeerd|blokkade|geannuleerd|aangehouden|niet (uit)?betalen|wstrzyman[aeoy]|zablokowan[aeoy]|anulowan[aeoy]|nie (wy)?placic"
-            + "|sparrad|stoppad|makulerad|betala (inte|ej)|sp(æ|e)rret|stoppet|annullert|annulleret|ikke betal\\w*|bloke|iptal|beklemede|durduruldu"
-            + "|заблокирован[аоы]?|блокировка|приостановлен[аоы]?|отменен[аоы]?|сторно|не (вы|о)?пла(тить|чивать)";
+    private static final String STOP =
+            "gesperrt|\\w*sperre|sperr(kennzeichen|vermerk|grund)|zuruck(ge)?halten|zuruckgestellt|angehalten"
+                    + "|storn(o|iert|ierung|at[oa])|(ruck)?lastschrift|ruckbuchung|nicht (aus|be)?zahlen|nicht uberweisen|(bereits|schon) (be|ge)zahlt"
+                    + "|bloquee?|blocage|suspendue?|annulee?|en attente|ne pas (payer|verser)|deja payee?"
+                    + "|bloquead[oa]|bloque[i]?o|retenid[oa]|retid[oa]|suspendid[oa]|suspens[oa]|anulad[oa]|cancelad[oa]|estorn(o|ad[oa])|en espera|em espera"
+                    + "|n(o|ao) pagar|ya pagad[oa]|ja pag[oa]|bloccat[oa]|sospes[oa]|annullat[oa]|non pagare|gia pagat[oa]"
+                    + "|geblokkeerd|blokkade|geannuleerd|aangehouden|niet (uit)?betalen|wstrzyman[aeoy]|zablokowan[aeoy]|anulowan[aeoy]|nie (wy)?placic"
+                    + "|sparrad|stoppad|makulerad|betala (inte|ej)|sp(æ|e)rret|stoppet|annullert|annulleret|ikke betal\\w*|bloke|iptal|beklemede|durduruldu"
+                    + "|заблокирован[аоы]?|блокировка|приостановлен[аоы]?|отменен[аоы]?|сторно|не (вы|о)?пла(тить|чивать)";
 
     /** These scripts have no spaces between words. */
     private static final String UNSPACED_STOP = "保留|支払停止|振込停止|差止|取消|暂停|暫停|冻结|凍結|止付|停发|冲正|보류|지급 ?정지|취소";
@@ -43,16 +44,17 @@ final class NonEnglishInstructions {
                     + "|(betaal|uitvoer(ings)?|(ut)?betalnings|(u[td])?betalings)(datum|dag|dato)|odeme tarihi|дата (платежа|выплаты|оплаты)"
                     + "|(支払|支給|振込(指定)?)(予定)?日|(付款|支付|发放)日期?|(지급|이체) ?일자?");
 
-    private static final Predicate<String> STOP_VALUE = compilePredicate("((" + PAYMENT + ") )?(" + STOP + "|"
-            + UNSPACED_STOP
-            + "|belastung|prelevement|addebito|incasso|nicht (freigegeben|genehmigt)|abgelehnt|rejetee?|rechazad[oa]|rejeitad[oa]|списание)中?(\\W*|\\s*[-:;,(].*)");
+    private static final Predicate<String> STOP_VALUE = compilePredicate(
+            "((" + PAYMENT + ") )?(" + STOP + "|"
+                    + UNSPACED_STOP
+                    + "|belastung|prelevement|addebito|incasso|nicht (freigegeben|genehmigt)|abgelehnt|rejetee?|rechazad[oa]|rejeitad[oa]|списание)中?(\\W*|\\s*[-:;,(].*)");
     private static final Predicate<String> NEGATIVE_VALUE = compilePredicate(
             "|-|0|n|no|f|false|nein|falsch|non|faux|falso|nao|nee|onwaar|nie|nej|nei|hayir|нет|ложь|いいえ|なし|無|未|否|아니[오요]");
-    private static final Predicate<String> PENDING_VALUE = compilePredicate(
-            "offen|ausstehend|pendiente|pendente|in attesa|in afwachting|oczekuje|未承認|未批准|待审批");
+    private static final Predicate<String> PENDING_VALUE =
+            compilePredicate("offen|ausstehend|pendiente|pendente|in attesa|in afwachting|oczekuje|未承認|未批准|待审批");
     private static final Predicate<String> AMOUNT_VALUE = compilePredicate("(?!1$)[^\\p{L}\\d]*\\d\\P{L}*");
-    private static final Predicate<String> CREDIT_VALUE =
-            compilePredicate("|\\+|h|haben|haber|c|cr|crdt|out(bound|going)?|push|k|[ck]redito?|abono|avere|bij|alacak|кредит|貸方?|贷");
+    private static final Predicate<String> CREDIT_VALUE = compilePredicate(
+            "|\\+|h|haben|haber|c|cr|crdt|out(bound|going)?|push|k|[ck]redito?|abono|avere|bij|alacak|кредит|貸方?|贷");
 
     private NonEnglishInstructions() {}
 
@@ -82,6 +84,8 @@ final class NonEnglishInstructions {
     private static String foldText(String text) {
         String letters = ACCENTS.matcher(Normalizer.normalize(text.toLowerCase(Locale.ROOT), Normalizer.Form.NFKD))
                 .replaceAll("");
-        return Normalizer.normalize(letters, Normalizer.Form.NFC).replace('ł', 'l').replace('ı', 'i');
+        return Normalizer.normalize(letters, Normalizer.Form.NFC)
+                .replace('ł', 'l')
+                .replace('ı', 'i');
     }
 }

@@ -287,7 +287,8 @@ public final class PayCommand extends ClientCommand {
             if (!result.accepted() && problems.getCount() == 0) {
                 Iterable<String> addedKeys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
                 checkState(
-                        problems.getCount() > 0 || payRun.registerKeys(addedKeys, true).accepted(),
+                        problems.getCount() > 0
+                                || payRun.registerKeys(addedKeys, true).accepted(),
                         "The manifest refused keys despite addKeys");
             }
             return;

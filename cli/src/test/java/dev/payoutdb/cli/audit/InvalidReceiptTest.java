@@ -185,14 +185,14 @@ class InvalidReceiptTest {
         boolean endsAtFirstReceipt = path.equals("/v1/receipts")
                 && !query.matches(".*(cursor|after)=.*")
                 && log.stream().limit(1).anyMatch(receipt -> receipt.contains("received_at"));
-        String nextCursor = (path.equals("/v1/receipts/lookup") && isFirstPage) || endsAtFirstReceipt ? "\"second\"" : "null";
+        String nextCursor =
+                (path.equals("/v1/receipts/lookup") && isFirstPage) || endsAtFirstReceipt ? "\"second\"" : "null";
         String items = switch (path) {
             case "/v1/shards" -> "{\"shard\": 0, \"epoch\": 1, \"nodes\": []}";
             case "/v1/payouts" ->
                 "{" + FIELDS + ", \"state\": \"paid\", \"commit\": {\"shard\": 0, \"epoch\": 1, \"position\": 2}}";
 
-            case "/v1/receipts" ->
-                endsAtFirstReceipt ? log.getFirst() : String.join(",", selectAfter(log, query));
+            case "/v1/receipts" -> endsAtFirstReceipt ? log.getFirst() : String.join(",", selectAfter(log, query));
             case "/v1/receipts/lookup" ->
                 String.join(
                         ",",

@@ -385,8 +385,9 @@ class PayrollFileTest {
     @CsvSource({"USD,011000015,555012398,5", "MXN,002,002180001234567896,0", "EUR,'',DE89370400440532013000,0"})
     void refusesLastAccountNumberWithoutCheckDigitsOrLineBreak(
             String currency, String routingNumber, String accountNumber, int expectedExitCode) throws IOException {
-        String text = "account_id,amount,currency,routing_number,holder_name,account_number\nw1,5,USD,011000015,A,771203948\nw2,6,%s,%s,B,%s"
-                .formatted(currency, routingNumber, accountNumber);
+        String text =
+                "account_id,amount,currency,routing_number,holder_name,account_number\nw1,5,USD,011000015,A,771203948\nw2,6,%s,%s,B,%s"
+                        .formatted(currency, routingNumber, accountNumber);
         runDryRun(text, "--pay-run=jan").expectExit(expectedExitCode);
         runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
     }

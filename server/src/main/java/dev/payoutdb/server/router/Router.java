@@ -167,8 +167,8 @@ public final class Router {
             List<String> accountIds, int limit, ReadOptions options, Consumer<BatchResponse<List<String>>> callback) {
         checkBatchSize(Math.multiplyExact(accountIds.size(), limit));
         ClientRead read = createRead(options);
-        BiConsumer<String, Consumer<Result<List<String>>>> accountReader = (accountId, onResult) ->
-                read.listPayouts(accountId, "", limit, new ArrayList<>(), result -> onResult.accept(selectKeys(result)));
+        BiConsumer<String, Consumer<Result<List<String>>>> accountReader = (accountId, onResult) -> read.listPayouts(
+                accountId, "", limit, new ArrayList<>(), result -> onResult.accept(selectKeys(result)));
         new BulkLookup<>(read, accountIds, accountReader, callback).startReads();
     }
 

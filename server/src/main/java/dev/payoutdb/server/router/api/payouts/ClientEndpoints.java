@@ -157,7 +157,9 @@ public final class ClientEndpoints {
         Continuation<List<Item<List<String>>>> reply = results -> Item.replyResultFields(
                 exchange, results, (json, keys) -> JsonValues.writeStrings(json, "idempotency_keys", keys));
         BiConsumer<List<String>, Consumer<BatchResponse<List<String>>>> read = (accountIds, callback) -> admitRead(
-                exchange, accountIds.size() * limit, () -> router.readAccountKeys(accountIds, limit, options, callback));
+                exchange,
+                accountIds.size() * limit,
+                () -> router.readAccountKeys(accountIds, limit, options, callback));
         Continuation<List<Item<String>>> lookUp = items -> {
             if (items.size() * limit > ApiLimits.MAX_ITEM_COUNT) {
                 throw Problem.createInvalidField(
