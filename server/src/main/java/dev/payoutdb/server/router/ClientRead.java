@@ -9,6 +9,7 @@ import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class ClientRead {
     private final double throttleDraw;
     private SessionToken replyToken;
     private String servedBy = "";
+    private @Nullable WholeTokenCheck tokenCheck;
 
     ClientRead(Environment environment, ReadDispatcher dispatcher, ShardHints hints, ReadOptions options) {
         this.hints = hints;
@@ -81,11 +83,41 @@ final class ClientRead {
             if (result.getStatus() == ReadResult.Status.FOUND) {
                 hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
                 readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
+            } else if (result.getMayBeLost()) {
+                checkWholeToken(error -> callback.accept(error.<Result<StoredPayout>>map(Result.Failure::new)
+                        .orElseGet(() -> createNotFound("No payout has this idempotency key."))));
             } else {
                 callback.accept(createNotFound("No payout has this idempotency key."));
             }
         });
         read.absenceMaxStalenessMs = absenceMaxStalenessMs;
+        dispatcher.submit(read);
+    }
+
+    /** The session may have seen the payout of a lost claim on any shard. The keys of a request share one check. */
+    private void checkWholeToken(Consumer<Optional<RouterError>> callback) {
+        if (tokenCheck == null) {
+            tokenCheck = new WholeTokenCheck();
+            for (int shard = 0; shard < shardMap.shardCount(); shard++) {
+                if (!dispatcher.isOfCurrentEpoch(shard, options.token().getPoints(shard))) {
+                    checkShardToken(shard, tokenCheck.addShard());
+                }
+            }
+        }
+        tokenCheck.awaitVerdict(callback);
+    }
+
+    private void checkShardToken(int shard, Consumer<Result<?>> callback) {
+        Consumer<Result<ReadResult>> onResult = callback::accept;
+        ShardRead read = createRead(
+                shard,
+                ReadQuery.Kind.TOKEN_ONLY,
+                "",
+                "",
+                onResult,
+                result -> onResult.accept(new Result.Success<>(result)));
+        // A follower that has not heard of the loss still has the lost records.
+        read.maxStalenessMs = 0;
         dispatcher.submit(read);
     }
 

@@ -3,6 +3,7 @@ package dev.payoutdb.server.router;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadReply;
 import dev.payoutdb.core.proto.ReadRequest;
 import dev.payoutdb.core.proto.ReadResult;
@@ -103,6 +104,13 @@ final class ReadDispatcher {
 
     int getPendingCount() {
         return pendingCount;
+    }
+
+    /** Returns whether every one of {@code tokenPoints} is of the epoch in which the primary of {@code shard} answers. */
+    boolean isOfCurrentEpoch(int shard, List<LogPoint> tokenPoints) {
+        return tokenPoints.stream()
+                .allMatch(point -> point.getEpoch() == directory.getEpoch(shard)
+                        && directory.findResponsivePrimary(shard) != null);
     }
 
     void submit(ShardRead read) {

@@ -240,6 +240,26 @@ class ForcedFailoverTest extends ForcedScenario {
     }
 
     @SeededTest
+    void answersNoLostSessionThatItsPayoutDoesNotExist(long seed) {
+        startWithOneRegion(seed, 1);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        stallReplication();
+        Session lostSession = createSession();
+        String key = write(lostSession, createRequest());
+        loseEast();
+        forceFailover();
+        confirmAndSignOff();
+        // The router forgets the key's shard.
+        restart(getMachine("router-west"));
+        cluster.runFor(2_000);
+
+        assertError(tryRead(lostSession, key, NO_BUDGET), ErrorCode.TOKEN_LOST);
+        assertError(tryRead(createSession(), key, NO_BUDGET), ErrorCode.NOT_FOUND);
+        assertError(tryRead(createSessionAt(getNewestLedger().getEndPosition()), key, NO_BUDGET), ErrorCode.NOT_FOUND);
+    }
+
+    @SeededTest
     void reportsExactlyTheTokensAfterTheForkAsLost(long seed) {
         startWithOneRegion(seed, 1);
         String key = writePayout();

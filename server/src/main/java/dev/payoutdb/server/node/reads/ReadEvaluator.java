@@ -165,7 +165,8 @@ final class ReadEvaluator {
         if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {
             return evaluate(read, nowNanos);
         }
-        return result.setStatus(ReadResult.Status.NOT_FOUND);
+        return result.setStatus(ReadResult.Status.NOT_FOUND)
+                .setMayBeLost(query.getKind() == ReadQuery.Kind.CLAIM && state.hasLostRecords());
     }
 
     /** Adds the rows that {@code query} asks for to {@code result}, and returns whether they exist. */

@@ -168,6 +168,11 @@ public final class ShardState implements StateView {
     }
 
     @Override
+    public boolean hasLostRecords() {
+        return ledgers.hasForcedLedgerAfter(0);
+    }
+
+    @Override
     public TokenCheck checkToken(LogPoint token) {
         return ledgers.checkToken(token, getApplied());
     }

@@ -33,6 +33,11 @@ public interface StateView {
         return false;
     }
 
+    /** Returns whether a forced failover or a restore has ever discarded records of this shard. */
+    default boolean hasLostRecords() {
+        return false;
+    }
+
     TokenCheck checkToken(LogPoint token);
 
     @Nullable
