@@ -34,10 +34,9 @@ With a bank that states nothing:
 
 A new cluster does not wait, because an empty log cannot tell an unused account from a lagging one, and every first start would pay nothing for 5 minutes. Stop an earlier system at least the lag bound before the first payroll. A lag above the bound is not detected before the send.
 
-Three related limits were examined by reasoning, and stay:
+Two related limits were examined by reasoning, and stay:
 
 | Limit | Why |
 |---|---|
-| Before old disks are detected, a lost key can go to another account | Preventing it means refusing all writes for the lag bound after every power cut. I expected that payout never to be sent, and a test disproved it: its shard can finish its own check before the key's shard passes the receipt on. Waiting for all shards would let one dead shard stop every payment after a power cut. |
 | A bank that only the lost log used is never read | Nothing that survives has its address or credential. |
 | A retired bank that does not answer stops payments after a power cut | Skipping it would pay twice if the lost history used it. `status` names it, and the remedy. |

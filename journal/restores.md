@@ -12,7 +12,7 @@ fewer it is an assumption. The assumption is in the epoch start, because the fir
 
 | Question | Options | Choice |
 |---|---|---|
-| What waits for the check? | Everything, or only sending | Sending, cancellations and "not found". A power cut with the bank down should not refuse payrolls. A client can then give a lost key to another account before the detection. Waiting for all shards would close that, but one dead shard would stop all payments after every power cut. |
+| What waits for the check? | Everything, or only sending | Sending, cancellations and "not found". A power cut with the bank down should not refuse payrolls. A client can then give a lost key to another account before the detection. Waiting for all shards would close that, but one dead shard would stop all payments after every power cut. Release 0.5.0 [refuses the writes too](bugs/lost-key-given-to-another-account.md). |
 | How does the restore epoch start? | As a forced failover, or with an ordinary seal | An ordinary seal. A forced epoch voids the witnesses, so a crash in the middle would need a second operator action. |
 | Which epoch? | A fixed jump, or the Unix time in seconds | The time. Two restores of one backup would jump to the same epoch. |
 | When does it jump? | At every assumed seal, or after the disproof | After the disproof, so a power cut keeps small epochs. The epochs in between may repeat those of the lost history, so all their tokens count as lost. |

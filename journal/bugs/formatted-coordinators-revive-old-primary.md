@@ -20,6 +20,6 @@ Having the primary write its record back was considered. It loses the race if th
 
 **Cost.** After a format of the coordinators, a shard's first promotion needs two witnesses of every group. In return, a forced shard needs no second force.
 
-**What remains.** A stale survivor, and spare witnesses that the old region cannot reach for 10 s, still let the old primary start. The runbook says not to use such a survivor.
+A stale survivor beside silent spare witnesses needed [another fix](stale-coordinator-revives-old-primary.md).
 
 **Test.** `FormattedCoordinatorsTest`.

@@ -215,6 +215,7 @@ public final class Simulation {
             backups.add(ShardBackup.create(random.drawElement(cluster.getNodes(shard))));
         }
         runLostHistory();
+        faults.savePreRestoreDisks();
         ShardBackup.restoreCluster(cluster, backups);
         faults.forgetOldDisks();
         faults.getBudget().recordLoss(cluster.getMachines());
@@ -226,6 +227,9 @@ public final class Simulation {
                         .allMatch(shard -> findForcedLedger(shard).isPresent()));
         runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));
         confirmFences();
+        regainRedundancy();
+        faults.returnPreRestoreDisk();
+        runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS, MAX_FAULT_PHASE_MS));
     }
 
     private void restoreColdCopy() {

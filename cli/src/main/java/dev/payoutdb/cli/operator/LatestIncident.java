@@ -45,7 +45,7 @@ record LatestIncident(String id, Set<String> unordered, List<GapLedger> ledgers)
     /** {@code allLedgers} must not be empty. */
     static LatestIncident find(List<GapLedger> allLedgers) {
         List<GapLedger> incidents = allLedgers.stream()
-                .filter(ledger -> !isRoutineSwitchover(ledger))
+                .filter(ledger -> !isRoutineSwitchover(ledger) && !isClosedDuringForcedRecovery(ledger, allLedgers))
                 .toList();
         List<GapLedger> ledgers = sortOldestFirst(incidents.isEmpty() ? allLedgers : incidents);
         Set<String> candidates = new LinkedHashSet<>();
@@ -67,6 +67,15 @@ record LatestIncident(String id, Set<String> unordered, List<GapLedger> ledgers)
                 && ledger.complete()
                 && ledger.totals().isEmpty()
                 && ledger.contradictionCount() == 0;
+    }
+
+    /** A failover during a restore or a forced failover must not hide the ledger that still waits for the operator. */
+    private static boolean isClosedDuringForcedRecovery(GapLedger ledger, List<GapLedger> allLedgers) {
+        return ledger.signedOff()
+                && ledger.forced() == null
+                && allLedgers.stream()
+                        .anyMatch(other ->
+                                other.forced() != null && (!other.signedOff() || LedgerView.awaitsResume(other)));
     }
 
     /** Returns the other incidents on which an operator who acts on {@code latest} may intend to act. */

@@ -83,6 +83,26 @@ class LatestIncidentTest {
                 .isEqualTo("incident-s0-e2");
     }
 
+    @Test
+    void skipsAClosedFailoverDuringARestore() {
+        GapLedger restore = MAPPER.convertValue(
+                Map.of(
+                        "id",
+                        "s0-e2",
+                        "incident_id",
+                        "incident-s0-e2",
+                        "new_epoch",
+                        2,
+                        "forced",
+                        Map.of("awaits_resume", false)),
+                GapLedger.class);
+
+        LatestIncident latest = LatestIncident.find(List.of(restore, createLedger(0, 3, -1, true)));
+
+        assertThat(latest.id()).isEqualTo("incident-s0-e2");
+        assertThat(latest.listActionAlternatives()).isEmpty();
+    }
+
     private static GapLedger createLedger(int shard, long epoch, int offsetMinutes, boolean signedOff) {
         String id = "s" + shard + "-e" + epoch;
         return MAPPER.convertValue(

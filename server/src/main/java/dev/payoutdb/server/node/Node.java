@@ -308,6 +308,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
             case WITNESS_STATUS -> receiveWitnessStatus(peer, envelope);
+            case FOLLOWER_REPORT -> detector.receiveFollowerReport(peer, envelope.getFollowerReport());
             case CHUNK_PAGE,
                     SNAPSHOT_PAGE,
                     LOG_SUMMARY,

@@ -487,6 +487,8 @@ final class Primary implements NodeRole, WitnessRetention {
             return Optional.of(WriteRefusal.COMMITS_STALLED);
         } else if (!state.areClaimsComplete()) {
             return Optional.of(WriteRefusal.HISTORY_INCOMPLETE);
+        } else if (state.getLedgers().awaitsRestoreCheck()) {
+            return Optional.of(WriteRefusal.RESTORE_CHECK_PENDING);
         }
         return commitLog.isOverloaded() ? Optional.of(WriteRefusal.PRIMARY_OVERLOADED) : Optional.empty();
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node;
 
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.server.node.state.Ledger;
 import java.util.Locale;
 
 /** Why a primary takes no writes. Routers give the cause to the clients whose writes fail, and to operators. */
@@ -18,6 +19,9 @@ enum WriteRefusal {
     HISTORY_INCOMPLETE(
             "New payouts are refused until the bank's receipts are read and the key claims are rebuilt.",
             "See what the incident waits for: payoutdb ledger list --open"),
+    RESTORE_CHECK_PENDING(
+            "New payouts are refused until old disks are ruled out. " + Ledger.POSSIBLE_RESTORE_CAUSE,
+            "Wait, and check that a gateway reaches the bank."),
     PRIMARY_OVERLOADED(
             "New payouts are refused, because the primary has too many writes in progress.",
             "Reduce the load, or check the disks of the primary and its witnesses.");

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.SeededRandom;
@@ -21,6 +22,9 @@ final class MachineFaults {
     private final SeededRandom random;
     private final DataLossBudget budget;
     private final Map<String, Machine.DiskImage> oldDisks = new HashMap<>();
+
+    /** The disks from before the restore of a backup. They are foreign to the restored history. */
+    private final Map<String, Machine.DiskImage> preRestoreDisks = new HashMap<>();
 
     enum Kind {
         CRASH,
@@ -54,6 +58,12 @@ final class MachineFaults {
         if (!machine.isForeign()) {
             oldDisks.put(machine.getName(), machine.copyDisk());
         }
+    }
+
+    void savePreRestoreDisks() {
+        // The simulated ensemble has no ID, by which a real one excludes an earlier ensemble's disk.
+        cluster.findMachines(machine -> machine.getSpec().kind() != ProcessKind.COORDINATOR)
+                .forEach(machine -> preRestoreDisks.put(machine.getName(), machine.copyDisk()));
     }
 
     /** Replaces every saved disk with the machine's present one. */
@@ -100,6 +110,17 @@ final class MachineFaults {
                     machine.verifyJournal();
                 }
             }
+        }
+    }
+
+    /** Starts a machine on its disk from before the restore, until an operator replaces it. */
+    void returnPreRestoreDisk() {
+        Machine machine =
+                random.drawElement(cluster.findMachines(candidate -> preRestoreDisks.containsKey(candidate.getName())));
+        if (budget.tryAcquire(List.of(machine))) {
+            cluster.getWorld().trace().recordEvent("fault.disk-from-before-restore", machine.getName());
+            machine.installForeignDisk(requireNonNull(preRestoreDisks.get(machine.getName())));
+            machine.start();
         }
     }
 

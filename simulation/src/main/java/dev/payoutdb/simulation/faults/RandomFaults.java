@@ -336,6 +336,17 @@ public final class RandomFaults {
         machineFaults.resetSavedDisks();
     }
 
+    public void savePreRestoreDisks() {
+        machineFaults.savePreRestoreDisks();
+    }
+
+    /** Starts one machine on its disk from {@link #savePreRestoreDisks}, if it may lose its data. */
+    public void returnPreRestoreDisk() {
+        // The processes of the lost history have ended, so nothing can deliver their messages to that disk's process.
+        packetSample.clear();
+        machineFaults.returnPreRestoreDisk();
+    }
+
     /** No connection outlasts the restart of both its ends, and an undeclared restore uses the lost epochs again. */
     public void forgetOldPackets() {
         packetSample.clear();

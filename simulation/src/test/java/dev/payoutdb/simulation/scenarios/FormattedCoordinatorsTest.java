@@ -94,6 +94,54 @@ class FormattedCoordinatorsTest extends ForcedScenario {
     }
 
     @SeededTest
+    void keepsTheOldPrimaryOutWithAStaleCoordinatorAndSilentSpareWitnesses(long seed) {
+        String key = forceFailoverAndWrite(seed);
+        cluster.getMachines(Site.WEST).forEach(Machine::crash);
+        Machine replacement = getMachine("coordinator-central");
+        replacement.destroy();
+        cluster.getEnsemble()
+                .setState(replacement.getName(), new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
+        replacement.start();
+
+        startEastWithoutWestNodes();
+
+        assertThat(firstPrimary.listConditionCodes()).contains("candidacy_blocked");
+        // The old primary also stays out when it hears the forced epoch's nodes.
+        long forcedEpoch = getModel().getEpoch();
+        List<Packet> seals = recordPackets(packet ->
+                packet.hasKind(MessageCase.SEAL) && getMachine(packet.source()).getSite() == Site.EAST);
+        cluster.getNodes(0).stream().filter(node -> !node.isRunning()).forEach(Machine::start);
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(seals).isEmpty();
+        assertThat(getModel().getEpoch()).isEqualTo(forcedEpoch);
+        assertForcedHistoryContinues(key);
+    }
+
+    private void restartEastWithout(List<Machine> stopped) {
+        stopped.forEach(Machine::crash);
+        cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+        cluster.getMachines(Site.EAST).forEach(Machine::start);
+    }
+
+    @SeededTest
+    void restartsWithoutTheSpareWitnessesIfEveryNodeAnswers(long seed) {
+        startWithOneRegion(seed, 1);
+
+        awaitPromotionAfter(() -> restartEastWithout(cluster.findMachines(
+                machine -> machine.getSpec().witnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP))));
+    }
+
+    @SeededTest
+    void restartsWithoutTheOtherRegionOnceItIsDeclaredLost(long seed) {
+        startWithOneRegion(seed, 1);
+        restartEastWithout(cluster.getMachines(Site.WEST));
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(firstPrimary.listConditionCodes()).contains("candidacy_blocked");
+
+        awaitPromotionAfter(() -> operator.declareSite(Site.WEST, true));
+    }
+
+    @SeededTest
     void failsOverOnTheSpareWitnessesWithoutASecondForce(long seed) {
         String key = forceFailoverAndWrite(seed);
         formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));

@@ -2,30 +2,18 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.proto.CoordinatorReply;
-import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
-import dev.payoutdb.simulation.cluster.ClusterImage;
-import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
-import dev.payoutdb.simulation.external.SimulatedEnsemble;
-import dev.payoutdb.simulation.runtime.Packet;
-import dev.payoutdb.simulation.runtime.PacketFilter;
-import dev.payoutdb.simulation.runtime.Site;
-import dev.payoutdb.simulation.workload.OperatorRoutine;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of restores and forced failovers. The bank itself fails a test at a key's second arrival. */
@@ -101,82 +89,6 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Writes are accepted before old disks are detected", withExceptions = AssertionError.class)
-    void givesNoLostKeyToAnotherAccount() {
-        runSetUp(() -> {
-            start(SEED);
-            ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
-            awaitPromotionAfter(cluster::healAll);
-            request = createRequest();
-            awaitReceipts(List.of(write(createSession(), request)));
-            image.restoreDisks();
-            cluster.healAll();
-            network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
-            cluster.runFor(OBSERVATION_MS);
-        });
-
-        assertThat(tryWrite(
-                        createSession(),
-                        request.toBuilder().setAccountId("other").build()))
-                .isNotInstanceOf(Result.Success.class);
-    }
-
-    /** Lets an account of {@code otherAccountShard} take a lost key of shard 0 before the old disks are detected. */
-    private void reuseLostKey(ClusterConfig config, int claimShard, int otherAccountShard) {
-        start(SEED, config.setShardCount(2));
-        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
-        awaitPromotionAfter(cluster::healAll);
-        cluster.runFor(TIMEOUT_MS);
-        request = clients.createRequest(0, claimShard);
-        String key = write(createSession(), request);
-        awaitReceipts(List.of(key));
-        image.restoreDisks();
-        cluster.healAll();
-        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
-        cluster.runFor(OBSERVATION_MS);
-        String otherAccountId = IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> "other" + index)
-                .filter(id -> cluster.getTopology().getShardMap().getAccountShard(id) == otherAccountShard)
-                .findFirst()
-                .orElseThrow();
-        write(createSession(), request.toBuilder().setAccountId(otherAccountId).build());
-
-        reads.remove();
-        OperatorRoutine routine = new OperatorRoutine(operator, clients);
-        routine.keepConfirmingFences();
-        routine.start();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void withholdsAReusedLostKeyOnTheShardOfItsFirstAccount(int claimShard) {
-        reuseLostKey(new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 25_000), claimShard, 0);
-
-        cluster.runFor(3 * TIMEOUT_MS);
-
-        assertThat(cluster.getModel(0).areLedgersSignedOff()).isTrue();
-        assertThat(bank.getReceipts()).hasSize(1);
-        assertThat(cluster.getPrimary(0)
-                        .getNode()
-                        .getState()
-                        .getPayout(request.getIdempotencyKey())
-                        .getConflictOpen())
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The other account's shard sends before it learns of the receipt",
-            withExceptions = AssertionError.class)
-    void withholdsAReusedLostKeyOnAnotherShard() {
-        runSetUp(() -> reuseLostKey(new ClusterConfig(), 0, 1));
-
-        cluster.runFor(TIMEOUT_MS);
-
-        assertThat(bank.getReceipts()).hasSize(1);
-    }
-
-    @Test
     @ExpectedToFail(value = "Another reference looks like a reused key", withExceptions = AssertionError.class)
     void replaysARebuiltPayoutWhoseReferenceTheBankHasReplaced() {
         runSetUp(() -> {
@@ -197,31 +109,6 @@ class RestoreLimitsTest extends ForcedScenario {
                         createSession(),
                         request.toBuilder().setReference("Wages").build()))
                 .isInstanceOf(Result.Success.class);
-    }
-
-    @Test
-    @ExpectedToFail(value = "Silent spare witnesses only delay the old primary", withExceptions = AssertionError.class)
-    void keepsTheOldPrimaryOutWithAStaleCoordinatorAndSilentSpareWitnesses() {
-        runSetUp(() -> {
-            startWithOneRegion(SEED, 1);
-            cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
-            forceFailover();
-            confirmAndSignOff();
-            cluster.getMachines(Site.WEST).forEach(Machine::crash);
-            Machine replacement = getMachine("coordinator-central");
-            replacement.destroy();
-            cluster.getEnsemble()
-                    .setState(
-                            replacement.getName(),
-                            new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
-            replacement.start();
-        });
-        List<Packet> seals = recordPackets(packet -> packet.hasKind(MessageCase.SEAL));
-
-        cluster.getMachines(Site.EAST).forEach(Machine::start);
-        cluster.runFor(TIMEOUT_MS);
-
-        assertThat(seals).isEmpty();
     }
 
     /** These runs have broken a promise, so the final audit would fail too. */

@@ -14,6 +14,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -23,11 +24,16 @@ import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.history.LedgerModel;
+import dev.payoutdb.simulation.history.ShardHistory;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.OperatorRoutine;
 import dev.payoutdb.simulation.workload.Session;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters that start from a backup or from old disks. The bank itself fails a test at a key's second arrival. */
 class RestoreTest extends ForcedScenario {
@@ -79,6 +85,18 @@ class RestoreTest extends ForcedScenario {
         return request;
     }
 
+    /** Advances the log by {@code count} positions while the shard refuses writes. */
+    private void commitOperatorActions(int count) {
+        cluster.runFor(OBSERVATION_MS);
+        ShardHistory history = cluster.getMonitor().getHistory(0);
+        long expectedPosition = history.getCommittedPosition() + count;
+        for (int attempt = 0; attempt < 10 * count && history.getCommittedPosition() < expectedPosition; attempt++) {
+            operator.setPrimaryPinned(0, false);
+            cluster.runFor(50);
+        }
+        assertThat(history.getCommittedPosition()).isGreaterThanOrEqualTo(expectedPosition);
+    }
+
     private History getHistoryId() {
         return cluster.getPrimary(0).getNode().getState().getHeader().getHistory();
     }
@@ -118,15 +136,21 @@ class RestoreTest extends ForcedScenario {
     @SeededTest
     void acceptsTheTokenOfAPayoutThatChangedBeforeOldDisksWereDetected(long seed) {
         start(seed);
+        bank.setFaults(BankFaults.createLostRequests());
+        PayoutRequest request = createRequest();
+        awaitState(write(createSession(), request), PayoutState.UNCERTAIN);
+        bank.clearFaults();
         ClusterImage image = copyAllDisks();
         payNewPayout(createSession());
         image.restoreDisks();
         cluster.healAll();
         PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
         cluster.runFor(OBSERVATION_MS);
-        PayoutRequest request = createRequest();
-        write(createSession(), request);
+        ShardState state = cluster.getPrimary(0).getNode().getState();
+        operator.resolve(state.getPayout(request.getIdempotencyKey()), PayoutState.CANCELLED);
         cluster.runFor(1_000);
+        assertThat(state.getPayout(request.getIdempotencyKey()).getVersionEpoch())
+                .isEqualTo(getModel().getEpoch());
         reads.remove();
         awaitRestoreEpochs();
         signOffWithoutResume(0);
@@ -151,13 +175,15 @@ class RestoreTest extends ForcedScenario {
         long reusedEpoch = getModel().getEpoch();
         Session lostSession = createSession();
         PayoutRequest lost = payNewPayout(lostSession);
+        long lostPosition = cluster.getMonitor().getHistory(0).getCommittedPosition();
         image.restoreDisks();
         cluster.healAll();
         PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
         cluster.runFor(OBSERVATION_MS);
         awaitPromotionAfter(cluster.getPrimary(0)::crash);
         assertThat(getModel().getEpoch()).isEqualTo(reusedEpoch);
-        writePayouts(30);
+        commitOperatorActions(60);
+        assertThat(cluster.getMonitor().getHistory(0).getCommittedPosition()).isGreaterThan(lostPosition);
         cluster.runFor(1_000);
         reads.remove();
 
@@ -178,9 +204,9 @@ class RestoreTest extends ForcedScenario {
         PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
         cluster.runFor(OBSERVATION_MS);
         assertRefused(tryRead(createSession(), lost.getIdempotencyKey(), ZERO_BUDGET));
-        // These writes use the epoch and the position of the lost session's token again.
-        writePayouts(10);
-        write(createSession(), lost);
+        // These records use the epoch and the position of the lost session's token again.
+        commitOperatorActions(20);
+        assertRefused(tryWrite(createSession(), lost));
 
         awaitPromotionAfter(cluster.getPrimary(0)::destroy);
         cluster.runFor(OBSERVATION_MS);
@@ -263,7 +289,7 @@ class RestoreTest extends ForcedScenario {
         cluster.healAll();
         PacketFilter isolation = isolate(eastReplica);
         PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
-        writePayouts(10);
+        commitOperatorActions(20);
         assertThat(getModel().getEpoch()).isEqualTo(lostEpoch);
         assertThat(cluster.getMonitor().getHistory(0).getCommittedPosition()).isGreaterThan(lostPosition);
         isolation.remove();
@@ -351,22 +377,99 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void stopsAReplacementThatWasAcceptedBeforeTheLostOneWasFound(long seed) {
+    void refusesAReplacementBeforeTheLostOneIsFound(long seed) {
         start(seed);
         PayoutRequest original = writeCancelledPayout(createRequest());
         ClusterImage image = copyAllDisks();
         awaitReceipts(List.of(write(createSession(), createReplacement(original))));
+
         image.restoreDisks();
         cluster.healAll();
-        PacketFilter reads = network.dropPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
-        String secondKey = write(createSession(), createReplacement(original));
-
+        PacketFilter reads = network.holdPackets(packet -> packet.hasKind(MessageCase.RECEIPT_READ));
+        cluster.runFor(OBSERVATION_MS);
+        assertRefused(tryWrite(createSession(), createReplacement(original)));
         reads.remove();
         awaitRestoreEpochs();
         confirmAndSignOff();
 
-        assertThat(awaitState(secondKey, PayoutState.UNCERTAIN).getConflictingReceiptsList())
+        assertThat(tryWrite(createSession(), createReplacement(original))).isInstanceOf(Result.Failure.class);
+        assertThat(bank.getReceipts()).hasSize(1);
+    }
+
+    @SeededTest
+    void stopsAReplacementOfTheBackupIfAnotherHistoryHasPaidItsOwn(long seed) {
+        start(seed);
+        PayoutRequest original = writeCancelledPayout(createRequest());
+        ShardBackup older = createBackup(0);
+        String unsentKey = writeUnsentPayout(createReplacement(original));
+        ShardBackup newer = createBackup(0);
+        restoreBackups(older);
+        confirmAndSignOff();
+        awaitReceipts(List.of(write(createSession(), createReplacement(original))));
+
+        restoreBackups(newer);
+        confirmAndSignOff();
+
+        assertThat(awaitState(unsentKey, PayoutState.UNCERTAIN).getConflictingReceiptsList())
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "0, 1", "1, 1"})
+    void givesNoLostKeyToAnotherAccount(int claimShard, int otherAccountShard) {
+        start(2, new ClusterConfig().setShardCount(2));
+        ClusterImage image = copyAllDisks();
+        cluster.runFor(TIMEOUT_MS);
+        PayoutRequest lost = clients.createRequest(0, claimShard);
+        awaitReceipts(List.of(write(createSession(), lost)));
+        PayoutRequest reused = clients.createRequest(otherAccountShard, claimShard).toBuilder()
+                .setIdempotencyKey(lost.getIdempotencyKey())
+                .build();
+        assertThat(reused.getAccountId()).isNotEqualTo(lost.getAccountId());
+
+        image.restoreDisks();
+        cluster.healAll();
+        // Only the shard of the key is slow to read the bank's log.
+        PacketFilter reads = network.holdPackets(packet ->
+                packet.hasKind(MessageCase.RECEIPT_READ) && packet.envelope().getShard() == claimShard);
+        cluster.runFor(OBSERVATION_MS);
+        assertRefused(tryWrite(createSession(), reused));
+        reads.remove();
+        OperatorRoutine routine = new OperatorRoutine(operator, clients);
+        routine.keepConfirmingFences();
+        routine.start();
+        cluster.runFor(TIMEOUT_MS);
+
+        assertError(tryWrite(createSession(), reused), ErrorCode.IDEMPOTENCY_CONFLICT);
+        assertThat(bank.getReceipts()).hasSize(1);
+    }
+
+    @SeededTest
+    void restoresABackupThatWasTakenDuringAReconciliation(long seed) {
+        start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        PacketFilter stall = stallReplication();
+        PayoutRequest paid = payNewPayout(createSession());
+        PayoutRequest unsent = createRequest();
+        writeUnsentPayout(unsent);
+        PacketFilter search =
+                network.dropPackets(packet -> isBodyRead(packet) || packet.hasKind(MessageCase.RECEIPT_READ));
+        awaitPromotionAfter(firstPrimary::destroy);
+        stall.remove();
+        runUntil(
+                "a follower has the epoch start",
+                () -> westReplica.getNode().getState().getApplied().getEpoch() > 1);
+        ShardBackup backup = createBackup(0);
+        assertThat(westReplica.getNode().getState().getLedgers().areAllReconciled())
+                .isFalse();
+        search.remove();
+        setBankConnected(true);
+        awaitReceipts(List.of(unsent.getIdempotencyKey()));
+
+        restoreBackups(backup);
+        confirmAndSignOff();
+
+        List.of(paid, unsent).forEach(request -> awaitState(write(createSession(), request), PayoutState.PAID));
+        assertThat(bank.getReceipts()).hasSize(2);
     }
 
     @SeededTest
@@ -547,6 +650,83 @@ class RestoreTest extends ForcedScenario {
         awaitRestoreEpochs();
         confirmAndSignOff();
         awaitState(key, PayoutState.PAID);
+    }
+
+    /** Pays a payout after a backup, restores that backup, and returns the disk that {@code machine} had before. */
+    private Machine.DiskImage restoreAndKeepDisk(Machine machine, boolean isSecondRestore) {
+        ShardBackup backup = createBackup(0);
+        if (isSecondRestore) {
+            restoreBackups(backup);
+            confirmAndSignOff();
+        }
+        payNewPayout(createSession());
+        cluster.runFor(STATE_WRITE_MS);
+        Machine.DiskImage disk = machine.copyDisk();
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        return disk;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node-0-0, false", "node-0-1, false", "witness-east, false", "node-0-0, true", "witness-east, true"})
+    void failsOverBesideADiskFromBeforeTheRestore(String name, boolean isSecondRestore) {
+        start(2);
+        Machine machine = getMachine(name);
+        Machine.DiskImage disk = restoreAndKeepDisk(machine, isSecondRestore);
+        awaitPromotionAfter(cluster::healAll);
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+
+        machine.installForeignDisk(disk);
+        machine.start();
+        cluster.runFor(TIMEOUT_MS);
+        awaitPromotionAfter(() -> restart(cluster.getPrimary(0)));
+
+        awaitState(writePayout(), PayoutState.PAID);
+        cluster.runFor(3_000);
+        assertThat(
+                        machine.getSpec().kind() == ProcessKind.NODE
+                                ? machine.listConditionCodes()
+                                : cluster.getPrimary(0).listConditionCodes())
+                .contains("foreign_history");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node-0-0, false", "node-0-1, false", "node-0-0, true", "node-0-1, true"})
+    void restoresBesideANodeThatKeptItsDisk(String name, boolean isSecondRestore) {
+        start(2);
+        Machine machine = getMachine(name);
+        machine.installForeignDisk(restoreAndKeepDisk(machine, isSecondRestore));
+        long lostEpoch = getModel().getEpoch();
+
+        awaitPromotionAfter(() -> cluster.getMachines().stream()
+                .filter(other -> !other.isRunning())
+                .forEach(Machine::start));
+        awaitRestoreEpochs();
+        confirmAndSignOff();
+
+        awaitState(writePayout(), PayoutState.PAID);
+        if (isSecondRestore) {
+            assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().find(lostEpoch))
+                    .isNull();
+        }
+        assertThat(machine.listConditionCodes()).contains("foreign_history");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsThatAWitnessThatKeptItsDiskBlocksTheRestore(boolean isSecondRestore) {
+        start(2);
+        Machine witness = getWitness(Site.CENTRAL);
+        witness.installForeignDisk(restoreAndKeepDisk(witness, isSecondRestore));
+
+        cluster.getMachines().stream().filter(machine -> !machine.isRunning()).forEach(Machine::start);
+        assertNoPromotion();
+        assertThat(firstPrimary.listConditionCodes()).contains("candidacy_blocked");
+
+        witness.reformat();
+        awaitPromotionAfter(witness::start);
+        awaitRestoreEpochs();
+        confirmAndSignOff();
     }
 
     @SeededTest

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
@@ -86,7 +87,22 @@ public final class PayRunHandler {
         PayRunReply.Builder reply = readManifest(payRunId)
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders()
                         || state.getLedgers().findOpenForced().isPresent());
-        return run == null ? reply : reply.setPayRun(run.toBuilder().clearOpenPage());
+        return run == null
+                ? reply
+                : reply.setPayRun(run.toBuilder().clearOpenPage())
+                        .setSpansUnknownRange(spansUnknownRange(payRunId, run));
+    }
+
+    private boolean spansUnknownRange(String payRunId, StoredPayRun run) {
+        long endPosition = state.getLedgers().getAll().stream()
+                .filter(Ledger::isForced)
+                .mapToLong(Ledger::getEndPosition)
+                .max()
+                .orElse(0);
+        return endPosition > 0
+                && (run.getAdoptedCount() > 0
+                        || state.getPayRuns().scanPayouts(payRunId, 0, 1).stream()
+                                .anyMatch(first -> first.position() <= endPosition));
     }
 
     private PayRunReply.Builder readManifest(String payRunId) {

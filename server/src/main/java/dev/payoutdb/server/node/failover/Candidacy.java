@@ -205,7 +205,11 @@ public final class Candidacy {
                     reply -> receiveSealed(witness, reply.getWitnessStatus()),
                     () -> {});
         }
-        if (isForced() && !recovery.hasReached(Phase.COPYING_TAIL)) {
+        // A new restore has empty witnesses, so a node that is ahead of the backup is from an earlier restore, such as
+        // a drill.
+        boolean startsRestore =
+                epochStart.getRestore().hasBackup() && epochStart.getTrigger() == PromotionTrigger.NO_TRIGGER;
+        if (isForced() && !startsRestore && !recovery.hasReached(Phase.COPYING_TAIL)) {
             for (String node : context.getPeerNodes()) {
                 scope.request(
                         node,

@@ -50,7 +50,17 @@ final class CandidacyPreconditions {
         recordBlocker(
                 "a forced failover that the coordinators have forgotten may have moved the shard to witness_group=%s, which does not answer"
                         .formatted(String.join(" or ", groups)),
-                "Start two witnesses of each such group. Force a failover only if they are lost for good.");
+                "Start two witnesses of each such group. Unless the coordinators were formatted, it is enough to start every node of the shard, or to declare the site of the missing ones lost. Force a failover only as the last resort.");
+    }
+
+    /** Reports the {@code witnesses} that keep a restored backup from starting its history. */
+    void reportRestoreBlockers(List<String> witnesses) {
+        if (!witnesses.isEmpty()) {
+            recordBlocker(
+                    "it holds a restored backup, which starts only when all three witnesses are empty. These have data or do not answer: "
+                            + String.join(", ", witnesses),
+                    "If the whole cluster is being restored, move each one's data directory away, run payoutdb restore for it, and start it.");
+        }
     }
 
     private void recordBlocker(String cause, String causeRemedy) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PromotionCause;
@@ -142,6 +143,11 @@ public final class FailureDetector {
         }
     }
 
+    /** Takes in the report that another follower sends to all nodes while it suspects the primary. */
+    public void receiveFollowerReport(String node, FollowerReport report) {
+        survey.observeNode(node, report.getDurable().getEpoch());
+    }
+
     /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
     public void reportDeposed(long epoch) {
         survey.reportDeposed(epoch);
@@ -227,6 +233,9 @@ public final class FailureDetector {
         boolean mayStartCandidacy = isPrimarySuspected() && context.getMonotonicMs() >= notBeforeMs;
         if (plan == null && mayStartCandidacy && restores.isBackupDue(statuses)) {
             plan = PromotionPlan.createAutomatic(PromotionCause.FORCED_FAILOVER);
+        }
+        if (plan == null && mayStartCandidacy) {
+            preconditions.reportRestoreBlockers(restores.listBlockingWitnesses(survey.getStatusesByWitness()));
         }
         if (plan == null || !plan.isForced()) {
             long forcedEpoch = survey.getForcedEpoch();

@@ -9,6 +9,7 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -17,10 +18,14 @@ final class RestoreEpochs {
     /** Outlasts the part of another node's forced candidacy in which it sends no heartbeat. */
     private static final long CONTESTED_DELAY_MS = 5_000;
 
+    private static final long WARNING_DELAY_MS = 5_000;
+
     private final ShardContext context;
+    private final long createdAtMs;
 
     RestoreEpochs(ShardContext context) {
         this.context = context;
+        createdAtMs = context.getMonotonicMs();
     }
 
     /**
@@ -37,11 +42,28 @@ final class RestoreEpochs {
                         .map(ProcessSpec::name)
                         .toList()
                         .indexOf(context.getName());
-        return statuses.stream().allMatch(status -> {
-            long endPosition = status.getLog().getEndPosition();
-            return (endPosition == 0 || endPosition == header.getApplied().getPosition() + 1)
-                    && status.getSilenceMs() >= backoffMs + (status.getHeartbeatSeen() ? CONTESTED_DELAY_MS : 0);
-        });
+        return statuses.stream()
+                .allMatch(status -> isEmpty(status)
+                        && status.getSilenceMs() >= backoffMs + (status.getHeartbeatSeen() ? CONTESTED_DELAY_MS : 0));
+    }
+
+    private boolean isEmpty(WitnessStatus status) {
+        long endPosition = status.getLog().getEndPosition();
+        return endPosition == 0
+                || endPosition == context.getState().getApplied().getPosition() + 1;
+    }
+
+    /** Returns the witnesses for which a restored backup has been waiting. One of another history has no status. */
+    List<String> listBlockingWitnesses(Map<String, WitnessStatus> statuses) {
+        if (!context.getState().getHeader().hasRestoredFrom()
+                || context.getMonotonicMs() - createdAtMs < WARNING_DELAY_MS) {
+            return List.of();
+        }
+        return context.getWitnesses("").stream()
+                .filter(witness -> Optional.ofNullable(statuses.get(witness))
+                        .filter(this::isEmpty)
+                        .isEmpty())
+                .toList();
     }
 
     /** Marks {@code start} if the state is from a backup, or its assumption is disproved. */

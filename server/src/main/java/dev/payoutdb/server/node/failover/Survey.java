@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.failover;
 
 import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.SealAssumption;
@@ -17,7 +18,9 @@ import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the coordinators and the witnesses have recently said about the shard. Taking it seals nothing. */
@@ -27,8 +30,10 @@ final class Survey {
     private static final long COORDINATOR_POLL_INTERVAL_MS = 250;
     private static final long COORDINATOR_MAX_AGE_MS = 2_000;
 
-    /** How long silent witness groups delay a candidacy if the coordinators' record is not known to be stale. */
+    /** How long silent witness groups delay a candidacy if the other nodes agree with the coordinators' record. */
     private static final long OTHER_GROUP_TIMEOUT_MS = 10_000;
+
+    private static final long NODE_REPORT_MAX_AGE_MS = 2_000;
 
     private record Observation(WitnessStatus status, long askedAtMs, long receivedAtMs) {}
 
@@ -47,6 +52,11 @@ final class Survey {
     private long writeProbedAtMs = ShardContext.NEVER_MS;
     private long writeCompletedAtMs = ShardContext.NEVER_MS;
     private final OtherWitnessGroups otherGroups;
+
+    /** When each other node last reported a log without an epoch that this survey lacks. */
+    private final Map<String, Long> nodeAgreedAtMs = new TreeMap<>();
+
+    private Set<String> lostSites = Set.of();
 
     /** Whether {@link #shardRecord} is from a witness, because the coordinators have lost it. */
     private boolean isRecordRecovered;
@@ -146,6 +156,9 @@ final class Survey {
                     reply -> {
                         observeRecord(reply.getCoordinatorReply()
                                 .getShardsOrDefault(context.shard(), ShardRecord.getDefaultInstance()));
+                        lostSites = reply.getCoordinatorReply().getLostSitesList().stream()
+                                .map(DeclareSite::getSite)
+                                .collect(Collectors.toUnmodifiableSet());
                         coordinatorAnsweredAtMs = context.getMonotonicMs();
                         if (throughQuorumWrite) {
                             verifiedPromiseEpoch = Math.max(verifiedPromiseEpoch, promiseEpoch);
@@ -208,9 +221,29 @@ final class Survey {
             return List.of();
         }
         otherGroups.pollWitnesses(shardRecord.getWitnessGroup());
-        return isStale || getOtherGroupPollMs() < OTHER_GROUP_TIMEOUT_MS
-                ? otherGroups.listSilentGroups(shardRecord.getWitnessGroup())
+        List<String> silentGroups = otherGroups.listSilentGroups(shardRecord.getWitnessGroup());
+        if (isStale || getOtherGroupPollMs() < OTHER_GROUP_TIMEOUT_MS) {
+            return silentGroups;
+        }
+        // A forced failover has abandoned the initial group, unless it is the one in use.
+        return mayNodeHaveLaterEpoch()
+                ? silentGroups.stream()
+                        .filter(group -> !group.equals(context.resolveWitnessGroup("")))
+                        .toList()
                 : List.of();
+    }
+
+    void observeNode(String node, long durableEpoch) {
+        nodeAgreedAtMs.put(node, durableEpoch <= getHighestEpoch() ? context.getMonotonicMs() : ShardContext.NEVER_MS);
+    }
+
+    /** The primary of a forgotten forced failover would be one of the other nodes. */
+    private boolean mayNodeHaveLaterEpoch() {
+        long nowMs = context.getMonotonicMs();
+        return context.getPeerNodes().stream()
+                .filter(node -> !lostSites.contains(context.getSite(node)))
+                .anyMatch(node ->
+                        nowMs - nodeAgreedAtMs.getOrDefault(node, ShardContext.NEVER_MS) > NODE_REPORT_MAX_AGE_MS);
     }
 
     /** Returns how long the other witness groups have been asked. */

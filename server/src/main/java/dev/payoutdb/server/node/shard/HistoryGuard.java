@@ -222,9 +222,15 @@ public final class HistoryGuard implements Network, StateListener {
         return !carriesData || canCopyFrom(peer.history);
     }
 
-    /** An empty node adopts the {@code history} that it copies, so a primary or a witness quorum must have confirmed it. */
+    /**
+     * An empty or restored node adopts the {@code history} that it copies, so a primary or a witness quorum must have confirmed
+     * it. Every restore of one history has the same parent.
+     */
     private boolean canCopyFrom(History history) {
-        if (!Histories.isEmpty(own) || Histories.isEmpty(history)) {
+        if (own.getId() != 0
+                || own.equals(Histories.UNIDENTIFIED)
+                || own.equals(history)
+                || Histories.isEmpty(history)) {
             return true;
         }
         return Histories.isEmpty(announced)

@@ -128,6 +128,17 @@ public final class LedgerBook {
                 .findFirst();
     }
 
+    /**
+     * Returns whether a key without a claim may have been paid after old disks were copied, so that no write may use it yet.
+     * An upgrade from format version 1 is exempt: it reads the bank's whole log, and takes no unknown key for a restore.
+     */
+    public boolean awaitsRestoreCheck() {
+        return !openLedgers.isEmpty()
+                && findPossibleRestore()
+                        .filter(ledger -> !isOfFormatVersion1(ledger.getEndPosition()))
+                        .isPresent();
+    }
+
     /** Returns the ledger whose assumption is disproved, until a restore epoch follows it. */
     public Optional<Ledger> findDisproved() {
         return openLedgers.stream()

@@ -83,8 +83,22 @@ public final class WriteHandler {
                         : reply.setWriteReply(WriteReply.newBuilder().setStatus(status)));
     }
 
+    /** After a forced failover, a restore or a start from old disks, a key without a payout may have been paid. */
+    private boolean acceptsRequest(Envelope request) {
+        return commitLog.acceptsWrites()
+                && state.areClaimsComplete()
+                && (!state.getLedgers().awaitsRestoreCheck() || hasOnlyExistingKeys(request));
+    }
+
+    private boolean hasOnlyExistingKeys(Envelope request) {
+        return request.hasWriteRequest()
+                && request.getWriteRequest().getWritesList().stream()
+                        .map(write -> Protos.parse(PayoutRequest.parser(), write.getBody()))
+                        .allMatch(payout -> state.findPayoutView(payout.getIdempotencyKey()) != null);
+    }
+
     public void receiveClaims(String router, Envelope request) {
-        if (!commitLog.acceptsWrites() || !state.areClaimsComplete()) {
+        if (!acceptsRequest(request)) {
             refuse(context, router, request, WriteStatus.OVERLOADED);
             return;
         }
@@ -115,8 +129,7 @@ public final class WriteHandler {
             refuse(context, router, request, WriteStatus.NOT_PRIMARY);
             return;
         }
-        // Until a forced ledger has read the receipts, a key without a payout may have been paid in the unknown range.
-        if (openRequestBytes >= MAX_OPEN_REQUEST_BYTES || !commitLog.acceptsWrites() || !state.areClaimsComplete()) {
+        if (openRequestBytes >= MAX_OPEN_REQUEST_BYTES || !acceptsRequest(request)) {
             refuse(context, router, request, WriteStatus.OVERLOADED);
             return;
         }

@@ -22,4 +22,24 @@ class EchoedReferencesTest {
         assertThat(EchoedReferences.matchesReference(echo, "Wages for März 2027"))
                 .isEqualTo(expected);
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "week 1, week 12, false",
+        "week 12, week 1, false",
+        "Wages week 1, Wages week 12, false",
+        "Wages week 1 2027, Wages week 12 2027, false",
+        "Wages week 2, Wages week 12, false",
+        "2027-1, 2027-10, false",
+        "Wages A, Wages March, false",
+        "Lohn März 1, Lohn März 12, false",
+        "WEEK12, week 12, true",
+        "Payroll 20, Payroll 2027-01-15, true",
+        "Payroll 2027, Payroll 2027-01-15, true",
+        "PAYROLL 20270115, Payroll 2027-01-15, true",
+        "0042/week 1/7, week 1, true"
+    })
+    void comparesWholeNumbers(String echo, String reference, boolean expected) {
+        assertThat(EchoedReferences.matchesReference(echo, reference)).isEqualTo(expected);
+    }
 }

@@ -10,7 +10,6 @@ import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -43,12 +42,20 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
 
     /** Without a manifest nothing lists the run's keys, so it is unknown whether they were all submitted again after a loss. */
     private boolean mayOmitPayouts() {
-        Collection<PayRunReply> replies = shards.replies().values();
-        boolean mayBeLost =
-                replies.stream().allMatch(reply -> reply.getManifest().getVersion() == 0)
-                        && (sumCounts(StoredPayRun::getPayoutCount) == 0
-                                || replies.stream().anyMatch(PayRunReply::getAwaitsLostOrders));
+        boolean mayBeLost = lacksManifest()
+                && (sumCounts(StoredPayRun::getPayoutCount) == 0
+                        || awaitsLostOrders()
+                        || shards.replies().values().stream().anyMatch(PayRunReply::getSpansUnknownRange));
         return mayLackPayRuns() && (coverage.missingCount() > 0 || mayBeLost);
+    }
+
+    private boolean lacksManifest() {
+        return shards.replies().values().stream()
+                .allMatch(reply -> reply.getManifest().getVersion() == 0);
+    }
+
+    private boolean awaitsLostOrders() {
+        return shards.replies().values().stream().anyMatch(PayRunReply::getAwaitsLostOrders);
     }
 
     boolean isSettled() {
@@ -81,6 +88,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                 "fully_paid",
                 isComplete
                         && coverage.isExact()
+                        && !(lacksManifest() && awaitsLostOrders())
                         && payoutCount > 0
                         && owedTotals.isEmpty()
                         && withdrawnCount + conflictCount + movedCount + missingCount == 0);
