@@ -22,10 +22,13 @@ conflict, and an unsent replacement is cancelled.
 | By reading the bank's whole log again | Not built. No replacement could be sent meanwhile, and a former bank may be gone. |
 | **At the first ledger record under the new rules, and before each replacement** | Deterministic, and precedes the first batch. |
 
-If 0.4.0 marked a conflicting receipt as reversed, the row has no trace of the return's amount. Unless an operator has settled that payout's conflict, the repair takes the mark
+If 0.4.0 marked a conflicting receipt as reversed, the row has no trace of the return's amount. The repair takes the mark
 back and opens the conflict. A lookup or an operator then reverses it again.
+
+The repair first skipped a payout whose conflict an operator had settled. A model, testing the upgrade, then paid three wages twice: the settlement had only ended the alarm, and
+the return of 1.00 came later. The row does not say whether a settlement reversed anything, so the repair now skips none, and an operator confirms such a settlement once more.
 
 **Cost.** The first start after the upgrade reads each pending, uncertain, failed and conflicting payout once.
 
-**Test.** `ReturnTransitionsTest.permitsAReplacementOnlyAfterAWholeReturnInEveryOrder`, `repairsTheReturnsThatEarlierRulesRecordedWrongly` and
+**Test.** `ReturnTransitionsTest.permitsAReplacementOnlyAfterAWholeReturnInEveryOrder`, `repairsTheReturnsThatEarlierRulesRecordedWrongly`, `revokesAReversalOfEarlierRulesAlthoughItsConflictWasReviewed` and
 `BankEchoTest.keepsARebuiltPayoutPaidAfterAPartialReturn`.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class LedgerView {
     static final String LOST_ORDERS_STEP =
             "Next: run the later payrolls again, and repeat every cancellation, write-off and token revocation of that time."
+                    + " After them, repeat every reissue and correction file."
                     + " The outbox stays paused until you state with a resume that you have.";
 
     private LedgerView() {}

@@ -10,8 +10,10 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
 import java.util.List;
 import java.util.Locale;
@@ -143,11 +145,20 @@ final class PayoutActions {
         return beginAction(
                 action,
                 action.getWriteOffIdempotencyKey(),
-                PayoutRules::permitsWriteOff,
+                payout -> ReplacementRules.permitsWriteOff(state, payout),
                 payout -> action.getAttribution().equals(payout.getWrittenOffBy())
                         ? AdminResult.newBuilder()
-                        : createRefusal(
-                                "Only a declined or cancelled payout that is neither replaced nor written off already can be written off."));
+                        : createRefusal(describeWriteOffRefusal(payout)));
+    }
+
+    private String describeWriteOffRefusal(StoredPayout payout) {
+        StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, payout);
+        return payout.getReplacedBy().isEmpty()
+                ? "Only a declined or cancelled payout that is not written off already can be written off."
+                : "The payout has the replacement %s with state=%s, which cannot be stopped now. If that fails, write it off instead."
+                        .formatted(
+                                last.getEvidence().getIdempotencyKey(),
+                                last.getState().name().toLowerCase(Locale.ROOT));
     }
 
     private Supplier<AdminResult.Builder> beginAction(

@@ -92,9 +92,13 @@ final class CancellationTransitions {
     void writeOffPayout(String idempotencyKey, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
         if (state.usesRulesOfVersion4()
-                ? PayoutRules.permitsWriteOff(payout)
+                ? ReplacementRules.permitsWriteOff(state, payout)
                 : PayoutOutcomes.needsReplacement(payout) && !PayoutOutcomes.isDisputed(payout)) {
             updater.update(payout, stamp, row -> row.setWrittenOffBy(operator));
+            StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, state.getPayoutView(idempotencyKey));
+            if (last.getState() == PayoutState.PENDING) {
+                updater.update(last, stamp, row -> markCancelled(row.setWrittenOffBy(operator), operator));
+            }
         }
     }
 

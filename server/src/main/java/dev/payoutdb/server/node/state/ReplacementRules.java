@@ -16,10 +16,30 @@ public final class ReplacementRules {
 
     /** Returns why the new payout {@code replacementKey} may not replace {@code original}. */
     public static Optional<String> findRefusal(ShardState state, StoredPayout original, String replacementKey) {
+        if (PayoutRules.isProvenUnsent(original) && state.ledgers.awaitsLostOrders()) {
+            return Optional.of(
+                    "The payout %s has state=pending. If its cancellation was lost, cancel it again and then repeat this request. Without the repetition, the worker gets neither payout."
+                            .formatted(original.getEvidence().getIdempotencyKey()));
+        }
         return PayoutOutcomes.findReplacementRefusal(original)
                 .or(() -> findCountermand(
                         state, replacementKey, original.getEvidence().getIdempotencyKey()))
                 .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey));
+    }
+
+    /** Returns whether {@code payout} may be written off, by itself or together with its unsent replacement. */
+    public static boolean permitsWriteOff(ShardState state, StoredPayoutOrBuilder payout) {
+        return PayoutRules.permitsWriteOff(payout)
+                || (!payout.getReplacedBy().isEmpty() && state.isCancellable(getLastOfChain(state, payout)));
+    }
+
+    /** Returns the newest replacement of {@code payout}, or itself without one. */
+    public static StoredPayoutOrBuilder getLastOfChain(ShardState state, StoredPayoutOrBuilder payout) {
+        StoredPayoutOrBuilder last = payout;
+        while (!last.getReplacedBy().isEmpty()) {
+            last = state.getPayoutView(last.getReplacedBy());
+        }
+        return last;
     }
 
     /**

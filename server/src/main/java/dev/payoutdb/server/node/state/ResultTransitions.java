@@ -192,9 +192,8 @@ final class ResultTransitions {
      * again, or an operator's settlement, reverses them again.
      */
     void revokeUncheckedReversals(StoredPayoutOrBuilder payout, RecordStamp stamp) {
-        if (!payout.hasConflictSettledBy()
-                && payout.getConflictingReceiptsList().stream()
-                        .anyMatch(conflict -> conflict.getReversed() && !conflict.getDeclined())) {
+        if (payout.getConflictingReceiptsList().stream()
+                .anyMatch(conflict -> conflict.getReversed() && !conflict.getDeclined())) {
             updateResult(payout, stamp, row -> {
                 for (int index = 0; index < row.getConflictingReceiptsCount(); index++) {
                     row.setConflictingReceipts(

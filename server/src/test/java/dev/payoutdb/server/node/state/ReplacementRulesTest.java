@@ -80,6 +80,22 @@ class ReplacementRulesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void writesOffAReplacedPayoutOnlyTogetherWithItsUnsentReplacement(boolean isSent) {
+        applyPayout(state, "corrected", "original");
+        if (isSent) {
+            applyBatch(state, "corrected");
+        }
+
+        applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey("original"));
+
+        assertThat(state.getPayout("original").hasWrittenOffBy()).isEqualTo(!isSent);
+        assertThat(state.getPayout("corrected").getState())
+                .isEqualTo(isSent ? PayoutState.PENDING : PayoutState.CANCELLED);
+        assertThat(PayoutOutcomes.isOwed(state.getPayout("corrected"))).isEqualTo(isSent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void sendsNoReissueThatTheEarlierReleaseAcceptedAgainstAnOrder(boolean isWrittenOff) {
         setRulesVersion(state, 3);
         applyAction(

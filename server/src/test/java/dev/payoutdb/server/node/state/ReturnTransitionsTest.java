@@ -157,14 +157,7 @@ class ReturnTransitionsTest {
                 .map(key -> state.getPayout(key).getState().name())
                 .containsExactly("DECLINED", "PENDING", "DECLINED", "DECLINED", "PAID");
 
-        TestRecords.setRulesVersion(state, ShardState.RULES_VERSION);
-        applyRecord(state, LogRecord.newBuilder().setEpochStart(EpochStart.getDefaultInstance()));
-        applyRecord(
-                state,
-                LogRecord.newBuilder()
-                        .setLedgerUpdate(LedgerUpdate.newBuilder()
-                                .setLedgerEpoch(state.getApplied().getEpoch())
-                                .setStep(LedgerUpdate.Step.PROMOTED)));
+        applyFirstRecordsOfNewRules();
 
         assertThat(keys)
                 .map(key -> state.getPayout(key).getState().name())
@@ -178,6 +171,27 @@ class ReturnTransitionsTest {
         assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.DECLINED);
         assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
                 .isPresent();
+    }
+
+    @Test
+    void revokesAReversalOfEarlierRulesAlthoughItsConflictWasReviewed() {
+        TestRecords.setRulesVersion(state, 3);
+        applyPayout("key");
+        applyConflict(createReceipt("key", 250));
+        settleConflict(false);
+        applyEntry(createReturn("key", 1));
+        loseAndResolve(state, "key", PayoutState.CANCELLED);
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
+                .isEmpty();
+
+        applyFirstRecordsOfNewRules();
+
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
+                .isPresent();
+        assertThat(state.getPayout("key").getConflictOpen()).isTrue();
+        settleConflict(true);
+        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
+                .isEmpty();
     }
 
     @Test
@@ -259,6 +273,17 @@ class ReturnTransitionsTest {
 
         assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
                 .isEmpty();
+    }
+
+    private void applyFirstRecordsOfNewRules() {
+        TestRecords.setRulesVersion(state, ShardState.RULES_VERSION);
+        applyRecord(state, LogRecord.newBuilder().setEpochStart(EpochStart.getDefaultInstance()));
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setLedgerUpdate(LedgerUpdate.newBuilder()
+                                .setLedgerEpoch(state.getApplied().getEpoch())
+                                .setStep(LedgerUpdate.Step.PROMOTED)));
     }
 
     private void settleConflict(boolean receiptsReversed) {

@@ -285,7 +285,7 @@ class WagePropertyTest {
 
         /** The worker gets a cheque if the write-off succeeds. */
         private void writeOffPayout(String key) {
-            if (!isPaidByCorrectedRun && PayoutRules.permitsWriteOff(state.getPayout(key))) {
+            if (!isPaidByCorrectedRun && ReplacementRules.permitsWriteOff(state, state.getPayout(key))) {
                 applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(key));
                 assertThat(state.getPayout(key).hasWrittenOffBy()).isTrue();
                 isPaidByCheque = true;
