@@ -20,7 +20,7 @@ public final class AdminRequests {
     }
 
     /**
-     * Returns whether a gateway may relay {@code request}. A gateway can forge what it relays, so that is only what a payroll
+     * Returns whether a gateway may relay {@code request}. A gateway can delay and repeat what it relays, so that is only what a payroll
      * needs and what stops a payment.
      */
     public static boolean mayRelay(AdminRequest request) {

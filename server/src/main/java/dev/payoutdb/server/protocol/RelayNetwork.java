@@ -37,20 +37,22 @@ public final class RelayNetwork implements Network {
 
     /** The gateway's part: passes {@code relay}, which came from {@code source}, on to its destination. */
     public static void forwardMessage(Network network, String source, Relay relay) {
-        network.send(relay.getPeer(), wrapMessage(source, relay.getEnvelope()));
+        network.send(relay.getPeer(), wrapRelay(relay.toBuilder().setPeer(source)));
     }
 
-    private static Envelope wrapMessage(String peer, Envelope content) {
+    private static Envelope wrapRelay(Relay.Builder relay) {
         return Envelope.newBuilder()
-                .setShard(content.getShard())
-                .setRelay(Relay.newBuilder().setPeer(peer).setEnvelope(content))
+                .setShard(relay.getEnvelope().getShard())
+                .setRelay(relay)
                 .build();
     }
 
     @Override
     public void send(String path, Envelope envelope) {
         if (isRelayed(path)) {
-            network.send(getGateway(path), wrapMessage(getPeer(path), envelope));
+            network.send(
+                    getGateway(path),
+                    wrapRelay(Relay.newBuilder().setPeer(getPeer(path)).setEnvelope(envelope)));
         } else {
             network.send(path, envelope);
         }

@@ -129,6 +129,22 @@ public final class NettyNetwork implements Network {
 
     @Override
     public void send(String peer, Envelope envelope) {
+        sendEnvelope(
+                peer,
+                isRelayEndpoint(envelope)
+                        ? envelope.toBuilder()
+                                .setRelay(identity.getRelayAuthenticator()
+                                        .authenticateRelay(peerName, envelope.getRelay()))
+                                .build()
+                        : envelope);
+    }
+
+    /** Returns whether {@code envelope} is relayed, and this process is its source or its destination. */
+    private boolean isRelayEndpoint(Envelope envelope) {
+        return envelope.hasRelay() && !hasKind(processName, ProcessKind.GATEWAY);
+    }
+
+    private void sendEnvelope(String peer, Envelope envelope) {
         if (envelope.getSerializedSize() > MAX_MESSAGE_BYTES) {
             metrics.recordDrop(DropReason.OVERSIZED);
             logWarning("Dropped type=%s for peer=%s: its %d bytes exceed %d"
@@ -310,7 +326,9 @@ public final class NettyNetwork implements Network {
                 ? healthReceiver
                 : envelope.hasRecordExchange() && recordReceiver != null ? recordReceiver : receiver;
         if (sender == null
-                || !MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)) {
+                || !MessagePolicy.isAuthorized(topology, sender, topology.getProcess(processName), envelope)
+                || (isRelayEndpoint(envelope)
+                        && !identity.getRelayAuthenticator().isAuthentic(this, envelope.getRelay()))) {
             metrics.recordDrop(DropReason.UNAUTHORIZED);
             logWarning("Dropped an unauthorized message: peer=%s type=%s shard=%s"
                     .formatted(peer, envelope.getMessageCase(), Integer.toUnsignedString(envelope.getShard())));

@@ -32,7 +32,8 @@ public final class TlsIdentity {
             SslContext server,
             X509Certificate certificate,
             List<X509Certificate> authorities,
-            Map<X509Certificate, Boolean> verdicts) {}
+            Map<X509Certificate, Boolean> verdicts,
+            RelayAuthenticator relayAuthenticator) {}
 
     private final ProcessSecrets secrets;
     private volatile Contexts contexts;
@@ -56,6 +57,10 @@ public final class TlsIdentity {
                 .map(authority -> authority.getNotAfter().toInstant())
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    RelayAuthenticator getRelayAuthenticator() {
+        return contexts.relayAuthenticator();
     }
 
     /** Returns whether the authority of a certificate that passed a handshake is still trusted. */
@@ -108,7 +113,13 @@ public final class TlsIdentity {
                     .trustManager(authorities)
                     .clientAuth(ClientAuth.REQUIRE)
                     .build();
-            return new Contexts(clientContext, serverContext, certificate, authorities, new ConcurrentHashMap<>());
+            return new Contexts(
+                    clientContext,
+                    serverContext,
+                    certificate,
+                    authorities,
+                    new ConcurrentHashMap<>(),
+                    new RelayAuthenticator(key, certificate));
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new ConfigurationException(
                     "Cannot load the TLS files in %s: %s".formatted(secrets.directory(), e), e);

@@ -4,20 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.Relay;
 import dev.payoutdb.core.proto.StatusQuery;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
+import dev.payoutdb.core.proto.WriteRequest;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TestTopologies;
 import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.server.security.Pem;
 import dev.payoutdb.server.security.ProcessSecrets;
@@ -232,6 +236,50 @@ class NettyNetworkTest {
 
         await().atMost(TIMEOUT).until(() -> east.countClosed("rejected") > 0 && east.countDropped("unreachable") == 1);
         assertThat(west.received).isEmpty();
+    }
+
+    @Test
+    void acceptsOnlyTheRelayedMessagesThatTheirSourceHasSent() throws Exception {
+        TestPeer gateway = startPeer("gateway");
+        TestPeer node = startPeer(EAST);
+        TestPeer router = startPeer("router#0");
+        Envelope write = Envelope.newBuilder()
+                .setWriteRequest(WriteRequest.getDefaultInstance())
+                .build();
+        forwardRelay(gateway, sendToRelay(router, gateway, EAST, QUERY), node);
+        forwardRelay(gateway, sendToRelay(node, gateway, "router#0", STATUS), router);
+        Received genuine = sendToRelay(router, gateway, EAST, write);
+        Relay relay =
+                genuine.envelope().getRelay().toBuilder().setPeer("router#0").build();
+
+        List<Relay.Builder> forgeries = List.of(
+                Relay.newBuilder().setPeer("router#0").setEnvelope(write),
+                relay.toBuilder().setEnvelope(write.toBuilder().setRequestId(2)),
+                relay.toBuilder().setPeer("router#1"));
+        forgeries.forEach(forgery ->
+                gateway.send(EAST, Envelope.newBuilder().setRelay(forgery).build()));
+        assertThat(forwardRelay(gateway, genuine, node)).isEqualTo(relay);
+        assertThat(node.countDropped("unauthorized")).isEqualTo(forgeries.size());
+
+        node.topologySource.update(revokeCertificate("router"));
+        gateway.send(EAST, Envelope.newBuilder().setRelay(relay).build());
+        await().atMost(TIMEOUT).until(() -> node.countDropped("unauthorized") > forgeries.size());
+        assertThat(node.received).isEmpty();
+    }
+
+    private static Received sendToRelay(TestPeer source, TestPeer gateway, String destination, Envelope content)
+            throws InterruptedException {
+        source.loop.execute(
+                () -> new RelayNetwork(source.network).send(RelayNetwork.createPath("gateway", destination), content));
+        return gateway.waitForMessage();
+    }
+
+    @CanIgnoreReturnValue
+    private static Relay forwardRelay(TestPeer gateway, Received message, TestPeer destination)
+            throws InterruptedException {
+        gateway.loop.execute(() -> RelayNetwork.forwardMessage(
+                gateway.network, message.peer(), message.envelope().getRelay()));
+        return destination.waitForMessage().envelope().getRelay();
     }
 
     @Test
