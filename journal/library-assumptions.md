@@ -22,7 +22,7 @@ every path on which a payout can be sent twice, lost or shown wrongly.
 | Vert.x does not bound a response body. | `HttpEventHandler.handleChunk` | True, and the code had not allowed for it: finding 3. |
 | A retry by the JDK's client is harmless. | JDK 25, `MultiExchange` | Holds by default: after an expired connection it repeats only GET and HEAD. With `jdk.httpclient.enableAllMethodRetry`, the SDK could report `NOT_COMMITTED` after a hidden attempt, so the SDK refuses to start with that system property. Gateways do not use this client. |
 | `force(false)` persists data and size, and a new name needs an fsync of its directory. | fsync(2), and the Javadoc of `FileChannel.force` | Holds for the journal. Other places renamed a file without an fsync of its directory: finding 7. A failed fsync stops the process, and is not retried. |
-| `System.nanoTime` keeps running. | None: it is `CLOCK_MONOTONIC`, from memory | **Not while the host is suspended.** `guarantees.md` states what depends on it. |
+| `System.nanoTime` keeps running. | None: it is `CLOCK_MONOTONIC`, from memory | **Not while the host is suspended.** So the event loops [use `CLOCK_BOOTTIME`](bugs/suspended-host-answers-stale-reads.md). |
 
 ## Findings that are fixed
 

@@ -5,7 +5,10 @@ package dev.payoutdb.core.runtime;
  * exception that escapes one of them is a defect or a disk failure, and stops the process.
  */
 public interface EventLoop {
-    /** Returns a monotonic time with an arbitrary origin. It is never compared between processes. */
+    /**
+     * Returns a monotonic time with an arbitrary origin, which includes the host's suspensions. It is never compared between
+     * processes. Any thread may call it.
+     */
     long nanoTime();
 
     /** Returns the wall-clock time, which may step. It is used for display only. */

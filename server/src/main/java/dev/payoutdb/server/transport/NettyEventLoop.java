@@ -32,7 +32,7 @@ public final class NettyEventLoop implements EventLoop {
 
     @Override
     public long nanoTime() {
-        return System.nanoTime();
+        return BootClock.readNanos();
     }
 
     @Override

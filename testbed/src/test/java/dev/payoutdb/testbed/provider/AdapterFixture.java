@@ -92,7 +92,7 @@ abstract class AdapterFixture {
 
     SubmitResult submitPayouts(List<ByteString> bodies, long timeoutMs) throws Exception {
         return awaitResult(onResult ->
-                adapter.submit(bodies, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), onResult));
+                adapter.submit(bodies, createLoop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), onResult));
     }
 
     <T> T awaitResult(Consumer<Consumer<T>> operation) throws Exception {

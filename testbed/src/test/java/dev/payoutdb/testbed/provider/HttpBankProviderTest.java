@@ -89,7 +89,7 @@ class HttpBankProviderTest extends AdapterFixture {
     void heldRequestArrivesOnceAfterTheCallerIsGone() {
         server.updateSettings("{\"hold_probability\": 1, \"hold_ms\": 2500}");
         await().until(adapter::isReady);
-        adapter.submit(createBodies(1), System.nanoTime() + TimeUnit.SECONDS.toNanos(10), _ -> {});
+        adapter.submit(createBodies(1), createLoop().nanoTime() + TimeUnit.SECONDS.toNanos(10), _ -> {});
         await().during(QUIET_PERIOD).until(() -> server.getReceiptCount() == 0);
         adapter.close();
         adapter = openAdapter(server.getPort(), TOKEN);
