@@ -1,5 +1,6 @@
 package dev.payoutdb.server.witness;
 
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessSpace;
 import dev.payoutdb.core.runtime.Environment;
@@ -23,8 +24,8 @@ final class WitnessCapacity {
     /** Trimming cannot shrink a journal below this. */
     private static final int MIN_CAPACITY_SEGMENTS = 4;
 
-    /** Reserved in addition for the batch and the outcome of each pending payout, up to half of the disk. */
-    private static final int BACKLOG_BYTES_PER_PAYOUT = 256;
+    /** Reserved in addition for the batch and the outcome of each pending payout, up to half of the disk. Both have its key. */
+    private static final int BACKLOG_BYTES_PER_PAYOUT = 2 * PayoutValidator.MAX_KEY_LENGTH + 130;
 
     /** Covers the chunk by which an append may exceed a page. */
     private static final int CHUNK_BYTES = 256 << 10;

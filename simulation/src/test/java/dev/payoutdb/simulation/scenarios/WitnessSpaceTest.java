@@ -2,6 +2,8 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
+import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -16,7 +18,9 @@ import dev.payoutdb.simulation.runtime.SimulatedDisk;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** What witnesses keep for followers that lag, and how they fill up and regain their space. */
 class WitnessSpaceTest extends Scenario {
@@ -138,6 +142,28 @@ class WitnessSpaceTest extends Scenario {
         awaitReceipts(keys);
     }
 
+    @Test
+    void paysABacklogWithTheLongestKeysOnWitnessesWhoseDisksAreFull() {
+        startWithSmallDisks(2);
+        // The backlog must need several batches, and more than the fixed part of the reserve.
+        cluster.getMachines(ProcessKind.WITNESS)
+                .forEach(witness -> witness.getDisk().setCapacityBytes(5 * DISK_BYTES));
+        stallReplication();
+        operator.setOutboxPaused(0, true);
+        writeUntilRefused(2_000, () -> {
+            PayoutRequest request = createRequest();
+            return request.toBuilder()
+                    .setIdempotencyKey(Strings.padEnd(request.getIdempotencyKey(), PayoutValidator.MAX_KEY_LENGTH, 'x'))
+                    .build();
+        });
+
+        operator.setOutboxPaused(0, false);
+
+        runUntil(
+                "no payout is pending",
+                () -> firstPrimary.getNode().getState().getHeader().getPendingCount() == 0);
+    }
+
     @SeededTest
     void stopsSendingAndStillFailsOverWhenOtherFilesTakeTheReserve(long seed) {
         startWithSmallDisks(seed);
@@ -211,10 +237,14 @@ class WitnessSpaceTest extends Scenario {
 
     /** Returns the keys that are acknowledged until the witnesses are full. */
     private List<String> writeUntilRefused(int minKeyCount) {
+        return writeUntilRefused(minKeyCount, this::createRequest);
+    }
+
+    private List<String> writeUntilRefused(int minKeyCount, Supplier<PayoutRequest> requestFactory) {
         List<String> keys = new ArrayList<>();
         while (true) {
             List<PayoutRequest> requests =
-                    Stream.generate(this::createRequest).limit(50).toList();
+                    Stream.generate(requestFactory).limit(50).toList();
             this.<List<Result<WrittenPayout>>>awaitResult(
                     onResults -> createSession().writePayouts(requests, onResults));
             List<String> acknowledged = requests.stream()
