@@ -79,7 +79,7 @@ Opening that journal (1.6 million chunks, 537 MB) took 0.72 and 0.86 s.
 The assumption was that one column family is enough for a crash to leave a prefix. RocksDB's pull request 9338 says
 that it offers prefix recovery without a log only with `atomic_flush`, and its wiki page on atomic flush says that no
 flush can then occur in the middle of a batch. The option is on. A test kills a writer and finds a prefix of whole
-batches; power loss under RocksDB is not tested.
+batches. `RocksPowerLossTest` also removes what the writer's system calls had not made durable, and finds the same.
 
 A batch of 200,000 random rows (24-byte keys, 150-byte values) took 571 to 871 ms sorted first, and 613 to 802 ms
 unsorted: no difference. At a load average of about 150, the totals were 1.0 to 4.4 s sorted and 2.0 to 6.8 s unsorted,

@@ -8,6 +8,10 @@ public final class ChildJvm {
     private ChildJvm() {}
 
     public static Process startProcess(Class<?> mainClass, Path directory, Path temporaryDirectory) throws IOException {
+        return createBuilder(mainClass, directory, temporaryDirectory).start();
+    }
+
+    public static ProcessBuilder createBuilder(Class<?> mainClass, Path directory, Path temporaryDirectory) {
         return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -16,7 +20,6 @@ public final class ChildJvm {
                         System.getProperty("java.class.path"),
                         mainClass.getName(),
                         directory.toString())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
     }
 }
