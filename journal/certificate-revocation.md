@@ -24,9 +24,8 @@ old serial number. It also [raises a generation](bugs/revocation-misses-earlier-
 ## ZooKeeper and HTTPS
 
 ZooKeeper 3.9.6 builds its own trust manager. `ssl.crl` turns on the JDK's revocation checker, which needs a distribution
-point. Its authority signs only three certificates, so `revoke` of a coordinator replaces the authority instead. That
-costs a restart of all three, during which payouts continue and nothing can fail over. Until all three are restarted, the
-old key still reaches a member that trusts the old authority.
+point. Its authority signs only three certificates, so `revoke` of a coordinator replaces the authority instead. Each
+coordinator [restarts its member](bugs/revoked-zookeeper-key-stays-valid.md) when it gets the new files. Payouts continue meanwhile.
 
 HTTPS clients are outside the product. An exposed HTTPS key needs a new HTTPS authority, by hand.
 

@@ -64,7 +64,7 @@ public final class RevokeCommand implements Callable<Integer> {
         output.printf("  Copy %s to the machine of %s, and restart it.%n", secrets.directory(), name);
         if (process.kind() == ProcessKind.COORDINATOR) {
             output.println(
-                    "  ZooKeeper has a new authority. Copy the other coordinators' secrets too, and restart them.");
+                    "  ZooKeeper has a new authority. Copy the other coordinators' secrets too. Each applies them within 2 s.");
         }
         if (process.kind() == ProcessKind.GATEWAY) {
             output.println(

@@ -51,7 +51,7 @@ public final class RotateAuthorityCommand implements Callable<Integer> {
                     case TRANSPORT ->
                         "  Copy processes/NAME/transport-* to each machine. Each process applies them within 2 s.";
                     case ZOOKEEPER ->
-                        "  Copy processes/NAME/zookeeper-* to the coordinators, and restart them one at a time.";
+                        "  Copy processes/NAME/zookeeper-* to the coordinators, one at a time. Each applies them within 2 s.";
                     case HTTPS ->
                         step == AuthorityRotation.Step.ISSUE
                                 ? "  Copy processes/NAME/https-* to each machine, and restart the processes that 'status' names."

@@ -2,14 +2,20 @@ package dev.payoutdb.server.coordinator;
 
 import dev.payoutdb.core.proto.EnsembleIdentity;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.PromiseQuery;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.DamageConditions;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,15 +26,26 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The survivor of two lost disks has no such peer. It joins once one peer is formatted and the other is empty, which no new
  * ensemble looks like, because all its members are formatted.
+ *
+ * <p>Two formatted members would form a quorum without the survivor's data. So the second waits while the third member has data
+ * or is silent, unless the witnesses show that the cluster is new.
  */
 public final class EnsembleAdmission implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(EnsembleAdmission.class);
     private static final long QUERY_INTERVAL_MS = 100;
+    /** How long a formatted member waits for a silent peer, which may be formatted too. */
+    private static final long PEER_TIMEOUT_MS = 3_000;
+
+    private static final int WITNESS_QUORUM = 2;
 
     private final Environment environment;
     private final Runnable onAdmitted;
     private final Map<String, EnsembleIdentity> identitiesByPeer = new TreeMap<>();
     private Receiver receiver = (_, _) -> {};
+    /** The witnesses of the first shard's initial group that have promised no epoch. */
+    private final Set<String> unusedWitnesses = new HashSet<>();
+
+    private boolean hasPeerTimeoutPassed;
     private EnsembleIdentity own;
     private long foreignId;
     private boolean admitted;
@@ -42,7 +59,12 @@ public final class EnsembleAdmission implements Network {
     public void start() {
         environment.network().setReceiver(this::receiveEnvelope);
         environment.conditions().addSource(this::reportConditions);
-        if (own.getId() == 0) {
+        if (own.getFormatted()) {
+            environment.loop().schedule(PEER_TIMEOUT_MS, () -> {
+                hasPeerTimeoutPassed = true;
+                admitIfFormatIsSafe();
+            });
+        } else if (own.getId() == 0) {
             admitMember();
         } else {
             LOG.info(
@@ -60,12 +82,27 @@ public final class EnsembleAdmission implements Network {
     private void sendQueries() {
         if (!admitted) {
             Envelope query = Envelope.newBuilder().setEnsembleQuery(own).build();
-            environment.getTopology().getProcesses(ProcessKind.COORDINATOR).stream()
-                    .map(ProcessSpec::name)
-                    .filter(peer -> !peer.equals(environment.processName()))
-                    .forEach(peer -> send(peer, query));
+            listPeers().forEach(peer -> send(peer, query));
+            if (own.getFormatted()) {
+                queryWitnesses();
+            }
             environment.loop().schedule(QUERY_INTERVAL_MS, this::sendQueries);
         }
+    }
+
+    private List<String> listPeers() {
+        return environment.getTopology().getProcesses(ProcessKind.COORDINATOR).stream()
+                .map(ProcessSpec::name)
+                .filter(peer -> !peer.equals(environment.processName()))
+                .toList();
+    }
+
+    private void queryWitnesses() {
+        Topology topology = environment.getTopology();
+        Envelope query = Envelope.newBuilder()
+                .setPromiseQuery(PromiseQuery.getDefaultInstance())
+                .build();
+        topology.getWitnesses(topology.getInitialWitnessGroup(0)).forEach(witness -> send(witness.name(), query));
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
@@ -75,14 +112,40 @@ public final class EnsembleAdmission implements Network {
             case ENSEMBLE_REPLY -> {
                 EnsembleIdentity identity = envelope.getEnsembleReply();
                 identitiesByPeer.put(peer, identity);
-                if (identity.getId() == own.getId() || identity.getUnidentified() || isOnlySurvivor()) {
+                if (own.getFormatted()) {
+                    admitIfFormatIsSafe();
+                } else if (identity.getId() == own.getId() || identity.getUnidentified() || isOnlySurvivor()) {
                     admitMember();
                 } else if (identity.getId() != 0) {
                     foreignId = identity.getId();
                 }
             }
+            case PROMISE_REPLY -> {
+                if (envelope.getPromiseReply().getPromisesMap().values().stream()
+                        .allMatch(promise -> promise.getEpoch() == 0)) {
+                    unusedWitnesses.add(peer);
+                }
+                admitIfFormatIsSafe();
+            }
             default -> receiver.receive(peer, envelope);
         }
+    }
+
+    private void admitIfFormatIsSafe() {
+        boolean havePeersAnswered = hasPeerTimeoutPassed || identitiesByPeer.size() == 2;
+        if (own.getFormatted()
+                && (unusedWitnesses.size() >= WITNESS_QUORUM || (havePeersAnswered && !mayExcludeSurvivor()))) {
+            admitMember();
+        }
+    }
+
+    /** Returns whether one peer is formatted, and the other is not known to be without data. */
+    private boolean mayExcludeSurvivor() {
+        return identitiesByPeer.values().stream().anyMatch(EnsembleIdentity::getFormatted)
+                && identitiesByPeer.values().stream()
+                                .filter(identity -> identity.getId() == 0 && !identity.getUnidentified())
+                                .count()
+                        < 2;
     }
 
     private boolean isOnlySurvivor() {
@@ -98,6 +161,14 @@ public final class EnsembleAdmission implements Network {
     }
 
     private void reportConditions(Conditions.Sink sink) {
+        if (!admitted && hasPeerTimeoutPassed) {
+            sink.add(
+                    "coordinators_formatted_twice",
+                    Severity.WARNING,
+                    environment.processName(),
+                    "It waits, because it and another formatted coordinator would form a quorum without the data of the third.",
+                    "If the third has the cluster's data, start it, and start this one on an empty directory. Otherwise format and start the third too.");
+        }
         if (!admitted && foreignId != 0) {
             DamageConditions.reportForeign(
                     sink,

@@ -27,7 +27,7 @@ record CertificateExpiry(String processName, String purpose, Instant expiry, Ins
     private static final Duration WARNING_PERIOD = Duration.ofDays(21);
     private static final Duration CRITICAL_PERIOD = Duration.ofDays(3);
 
-    /** Covers the transport certificate, its authority, a served HTTPS certificate, and a coordinator's ZooKeeper files. */
+    /** Covers the transport certificate, its authority, and a served HTTPS certificate. */
     static void registerAll(ProcessContext context) {
         ProcessSecrets secrets = context.secrets();
         register(context, "transport", context.identity()::getCertificateExpiry);
@@ -36,12 +36,6 @@ record CertificateExpiry(String processName, String purpose, Instant expiry, Ins
                 .anyMatch(address -> address != null && !address.isLoopback())) {
             Instant httpsExpiry = readExpiry(secrets.getHttpsCertificate());
             register(context, "https", () -> httpsExpiry);
-        }
-        if (context.config().zookeeper() != null) {
-            Instant memberExpiry = readExpiry(secrets.getZooKeeperKeyStore());
-            register(context, "zookeeper", () -> memberExpiry);
-            Instant authorityExpiry = readExpiry(secrets.getZooKeeperTrustStore());
-            register(context, "zookeeper_authority", () -> authorityExpiry);
         }
     }
 
@@ -62,7 +56,7 @@ record CertificateExpiry(String processName, String purpose, Instant expiry, Ins
                                 .reportConditions(sink)));
     }
 
-    private static Instant readExpiry(Path file) {
+    static Instant readExpiry(Path file) {
         try {
             return Pem.findEarliestExpiry(Files.readString(file, StandardCharsets.ISO_8859_1))
                     .orElseThrow(() -> new GeneralSecurityException(file + " has no certificate"));

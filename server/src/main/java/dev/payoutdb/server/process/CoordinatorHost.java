@@ -26,11 +26,13 @@ final class CoordinatorHost implements Service {
     private final LoopRuntime runtime;
     private final EnsembleFiles files;
     private final EnsembleAdmission admission;
+    private final ZooKeeperSecrets secrets;
     private volatile Optional<CoordinatorService> service = Optional.empty();
 
     CoordinatorHost(ProcessContext context, DataDirectory directory) {
         this.context = context;
         this.directory = directory;
+        secrets = new ZooKeeperSecrets(context);
         runtime = LoopRuntime.create(context);
         files = new EnsembleFiles(directory.getZooKeeperPath());
         CountDownLatch admitted = new CountDownLatch(1);
@@ -61,7 +63,7 @@ final class CoordinatorHost implements Service {
         }
     }
 
-    private void startService() {
+    private synchronized void startService() {
         CoordinatorService started = new CoordinatorService(context, directory, runtime, admission);
         service = Optional.of(started);
         Thread.startVirtualThread(() -> adoptEnsembleId(started.getStore()));
@@ -107,7 +109,8 @@ final class CoordinatorHost implements Service {
     }
 
     @Override
-    public void reload() {
+    public synchronized void reload() {
+        secrets.reloadIfChanged(() -> service.ifPresent(started -> started.restartMember(directory)));
         service.ifPresent(CoordinatorService::reload);
     }
 

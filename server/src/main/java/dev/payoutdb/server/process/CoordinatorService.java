@@ -85,6 +85,10 @@ final class CoordinatorService implements Service {
                 .toList();
     }
 
+    void restartMember(DataDirectory directory) {
+        store.restartMember(createEnsembleConfig(context, directory));
+    }
+
     @Override
     public void reload() {
         store.updateAddresses(listAddresses(listMembers(context)));

@@ -42,8 +42,6 @@ final class SecretsReloader {
         this.identity = identity;
         this.conditions = conditions;
         transportChecksums = computeTransportChecksums();
-        Stream.of(secrets.getZooKeeperKeyStore(), secrets.getZooKeeperTrustStore())
-                .forEach(file -> startChecksums.put(file, TopologyReloader.computeChecksum(file)));
         if (Stream.of(process.apiAddress(), process.monitoringAddress())
                 .anyMatch(address -> address != null && !address.isLoopback())) {
             startChecksums.put(

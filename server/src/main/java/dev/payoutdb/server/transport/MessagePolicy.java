@@ -73,6 +73,7 @@ public final class MessagePolicy {
         List<Party> claimants = List.of(Party.ROUTER, Party.ANY_NODE);
         List<Party> logHolders = List.of(Party.SHARD_NODE, Party.WITNESS);
         List<Party> witnessReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
+        List<Party> promiseReaders = List.of(Party.WITNESS, Party.COORDINATOR);
         List<Party> snapshotReaders = List.of(Party.SHARD_NODE, Party.ROUTER);
         List<Party> statusReaders = List.of(Party.ANY_NODE, Party.GATEWAY, Party.ROUTER);
         List<Party> clusterReaders = List.of(Party.ANY_NODE, Party.WITNESS, Party.GATEWAY, Party.ROUTER);
@@ -92,7 +93,8 @@ public final class MessagePolicy {
             case WITNESS_APPEND_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.SHARD_NODE);
             case WITNESS_QUERY -> new Rule(Lane.CONTROL, witnessReaders, List.of(Party.WITNESS));
             case WITNESS_STATUS -> new Rule(Lane.CONTROL, List.of(Party.WITNESS), witnessReaders);
-            case PROMISE_QUERY, PROMISE_REPLY -> new Rule(Lane.CONTROL, Party.WITNESS, Party.WITNESS);
+            case PROMISE_QUERY -> new Rule(Lane.CONTROL, promiseReaders, List.of(Party.WITNESS));
+            case PROMISE_REPLY -> new Rule(Lane.CONTROL, List.of(Party.WITNESS), promiseReaders);
             case CHUNK_READ, CHUNK_PAGE -> new Rule(Lane.BULK, logHolders, logHolders);
 
             case FETCH, FETCH_REPLY -> new Rule(Lane.REPLICATION, shardNode, shardNode);

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.EnsembleIdentity;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.config.TestTopologies;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,6 +27,7 @@ class EnsembleAdmissionTest implements Network, EventLoop {
             "formatted", EnsembleIdentity.newBuilder().setFormatted(true).build(),
             "empty", EnsembleIdentity.getDefaultInstance());
 
+    private final List<Runnable> timers = new ArrayList<>();
     private Receiver receiver;
     private boolean isAdmitted;
 
@@ -37,17 +42,50 @@ class EnsembleAdmissionTest implements Network, EventLoop {
         "empty,empty,false"
     })
     void admitsMemberBesidePeers(String firstPeer, String secondPeer, boolean expected) {
-        Topology topology = new Topology("test", List.of("g"), List.of(), false, Map.of());
-        new EnsembleAdmission(
-                        new Environment("west", this, this, new Random(1), () -> topology, new SimpleMeterRegistry()),
-                        IDENTITIES.get("same"),
-                        () -> isAdmitted = true)
-                .start();
+        startMember("same");
 
         receiveReply("east", firstPeer);
         receiveReply("central", secondPeer);
 
         assertThat(isAdmitted).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "same,formatted,1,false",
+        "formatted,silent,1,false",
+        "same,formatted,0,true",
+        "formatted,silent,0,true",
+        "formatted,formatted,1,true",
+        "formatted,empty,1,true",
+        "same,empty,1,true",
+        "same,silent,1,true"
+    })
+    void admitsFormattedMemberBesidePeers(String firstPeer, String secondPeer, long promisedEpoch, boolean expected) {
+        startMember("formatted");
+
+        receiveReply("east", firstPeer);
+        if (!secondPeer.equals("silent")) {
+            receiveReply("central", secondPeer);
+        }
+        PromiseReply.Builder promises = PromiseReply.newBuilder()
+                .putPromises(0, EpochGrant.newBuilder().setEpoch(promisedEpoch).build());
+        for (String witness : List.of("witness-east", "witness-west")) {
+            receiver.receive(
+                    witness, Envelope.newBuilder().setPromiseReply(promises).build());
+        }
+        List.copyOf(timers).forEach(Runnable::run);
+
+        assertThat(isAdmitted).isEqualTo(expected);
+    }
+
+    private void startMember(String identity) {
+        Topology topology = TestTopologies.createTopology(1).toTopology();
+        new EnsembleAdmission(
+                        new Environment("west", this, this, new Random(1), () -> topology, new SimpleMeterRegistry()),
+                        IDENTITIES.get(identity),
+                        () -> isAdmitted = true)
+                .start();
     }
 
     private void receiveReply(String peer, String identity) {
@@ -84,6 +122,7 @@ class EnsembleAdmissionTest implements Network, EventLoop {
 
     @Override
     public Cancellable schedule(long delayMs, Runnable task) {
+        timers.add(task);
         return () -> {};
     }
 

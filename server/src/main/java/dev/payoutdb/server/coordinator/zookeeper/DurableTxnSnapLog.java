@@ -28,7 +28,8 @@ final class DurableTxnSnapLog extends FileTxnSnapLog {
 
     /** Returns the open transaction log if it was deleted. Its fsyncs then reach no file that a restart would find. */
     Optional<Path> findDeletedLog() {
-        return Optional.ofNullable(openLogFile).filter(Files::notExists);
+        // A truncation may delete the file after it was read from openLogFile.
+        return Optional.ofNullable(openLogFile).filter(file -> Files.notExists(file) && file.equals(openLogFile));
     }
 
     @Override

@@ -104,9 +104,7 @@ public final class EnsembleFiles {
                 file = log;
                 onVerified.accept(verifyLog(log));
             }
-            return ((DurableTxnSnapLog) store.getPeer().getTxnFactory())
-                    .findDeletedLog()
-                    .map("file=%s was deleted"::formatted);
+            return Optional.empty();
         } catch (IOException | RuntimeException e) {
             return Optional.of("file=%s: %s".formatted(file, e));
         }

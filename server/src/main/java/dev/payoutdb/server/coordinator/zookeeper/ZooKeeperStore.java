@@ -13,6 +13,7 @@ import dev.payoutdb.server.coordinator.CoordinationStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,7 +22,11 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.X509KeyManager;
+import javax.net.ssl.X509TrustManager;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.common.X509Util;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,11 +55,11 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
         T run(LocalSessions sessions) throws KeeperException, InterruptedException;
     }
 
-    private final EnsembleConfig config;
-    private final EnsembleMember member;
-    private final ContactProof contactProof;
+    private volatile EnsembleConfig config;
+    private volatile EnsembleMember member;
+    private volatile ContactProof contactProof;
     private final Semaphore operationPermits = new Semaphore(MAX_PENDING_OPERATIONS);
-    private final List<Thread> backgroundThreads;
+    private List<Thread> backgroundThreads = List.of();
     private volatile @Nullable LocalSessions sessions;
     private volatile boolean closed;
 
@@ -62,9 +67,12 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
         this.config = config;
         this.member = EnsembleMember.start(config);
         this.contactProof = new ContactProof(config.memberIndex());
-        this.backgroundThreads = List.of(
-                Thread.ofPlatform().name("coordinator-sessions").daemon().unstarted(this::maintainSessions),
-                Thread.ofPlatform().name("coordinator-contact").daemon().unstarted(this::maintainContact));
+    }
+
+    private synchronized void startThreads() {
+        backgroundThreads = List.of(
+                Thread.ofPlatform().name("coordinator-sessions").daemon().start(this::maintainSessions),
+                Thread.ofPlatform().name("coordinator-contact").daemon().start(this::maintainContact));
     }
 
     /**
@@ -81,7 +89,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
      */
     public static ZooKeeperStore start(EnsembleConfig config) {
         ZooKeeperStore store = new ZooKeeperStore(config);
-        store.backgroundThreads.forEach(Thread::start);
+        store.startThreads();
         return store;
     }
 
@@ -185,6 +193,40 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
             return;
         }
         closed = true;
+        stopMember();
+    }
+
+    /** Checks that the key store has a key, and a certificate that the trust store accepts. The files are copied one by one. */
+    public static void checkTlsFiles(Path keyStoreFile, Path trustStoreFile) throws GeneralSecurityException {
+        try {
+            X509KeyManager keys = X509Util.createKeyManager(keyStoreFile.toString(), "", "PEM");
+            X509TrustManager authorities = X509Util.createTrustManager(
+                    trustStoreFile.toString(), "", "PEM", false, false, false, false, false, false);
+            String alias = keys.chooseServerAlias("EC", null, null);
+            if (alias == null) {
+                throw new GeneralSecurityException(keyStoreFile + " has no key");
+            }
+            authorities.checkClientTrusted(keys.getCertificateChain(alias), "EC");
+        } catch (X509Exception | RuntimeException e) {
+            throw new GeneralSecurityException(
+                    "Cannot read %s or %s: %s".formatted(keyStoreFile, trustStoreFile, e), e);
+        }
+    }
+
+    /** Restarts the member, which closes its connections, and reads the TLS files of {@code newConfig}. It blocks. */
+    public synchronized void restartMember(EnsembleConfig newConfig) {
+        if (closed) {
+            return;
+        }
+        stopMember();
+        config = newConfig;
+        // The member reads its database from the disk again.
+        contactProof = new ContactProof(newConfig.memberIndex());
+        member = EnsembleMember.start(newConfig);
+        startThreads();
+    }
+
+    private void stopMember() {
         backgroundThreads.forEach(Thread::interrupt);
         backgroundThreads.forEach(Uninterruptibles::joinUninterruptibly);
         member.close();
@@ -267,6 +309,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
                 sessions = current;
                 LOG.info("ZooKeeper memberIndex={} is in a quorum, leader={}", config.memberIndex(), isLeader());
                 while (!current.waitUntilBroken(LEADER_CHECK_INTERVAL_MS)) {
+                    checkOpenLog();
                     leaderPreference.stepDownIfDue(System.nanoTime());
                 }
                 LOG.info("ZooKeeper memberIndex={} has left its quorum", config.memberIndex());
@@ -276,6 +319,14 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
         } finally {
             current.closeInBackground();
         }
+    }
+
+    /** Stops the process, whose next start catches up as with an old disk. */
+    private void checkOpenLog() {
+        ((DurableTxnSnapLog) member.getPeer().getTxnFactory()).findDeletedLog().ifPresent(file -> {
+            throw new IllegalStateException(
+                    "The transaction log file=%s was deleted while the process ran".formatted(file));
+        });
     }
 
     private void maintainContact() {

@@ -2,11 +2,8 @@ package dev.payoutdb.server.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.core.proto.EnsembleIdentity;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,29 +25,6 @@ class EnsembleFilesTest {
             assertThat(files.readIdentity()).isEqualTo(EnsembleIdentity.getDefaultInstance());
             ensemble.startMembers(TestEnsemble.EAST);
             assertThat(files.readIdentity()).isEqualTo(EnsembleIdentity.getDefaultInstance());
-        }
-    }
-
-    @Test
-    void reportsADeletedTransactionLog() throws Exception {
-        try (TestEnsemble ensemble = new TestEnsemble(directory)) {
-            ensemble.startMembers(TestEnsemble.EAST, TestEnsemble.CENTRAL);
-            ensemble.waitUntilConnected(TestEnsemble.EAST, TestEnsemble.CENTRAL);
-            ZooKeeperStore store = ensemble.getStore(TestEnsemble.EAST);
-            // A member creates its transaction log at its first write, which may follow its connection.
-            await().atMost(TestEnsemble.TIMEOUT)
-                    .until(() -> store.readOrCreateEnsembleId().isPresent());
-            Path dataDirectory = ensemble.getConfig(TestEnsemble.EAST).dataDirectory();
-            EnsembleFiles files = new EnsembleFiles(dataDirectory);
-            assertThat(files.findDamage(store, _ -> {})).isEmpty();
-
-            try (DirectoryStream<Path> logs = Files.newDirectoryStream(dataDirectory.resolve("version-2"), "log.*")) {
-                for (Path log : logs) {
-                    Files.delete(log);
-                }
-            }
-
-            assertThat(files.findDamage(store, _ -> {})).get().asString().contains("was deleted");
         }
     }
 
