@@ -38,6 +38,8 @@ class InputRulesIT extends AbstractCommandTest {
         checkRewrittenKeyOfOldPayout();
         checkUnmappedKeyColumn();
         checkMarkedReplacedKey();
+        checkAddedRowBesideReplacement();
+        checkFileInCapitals();
     }
 
     @Test
@@ -267,6 +269,21 @@ class InputRulesIT extends AbstractCommandTest {
         runCommand(0, "pay", path.toString());
         assertThat(client.openSession().findPayout("7-m").orElseThrow().replacedBy())
                 .isEqualTo("corrected");
+    }
+
+    private void checkAddedRowBesideReplacement() throws IOException {
+        runCommand(0, "pay", writePayroll("first,c1,9.50,USD,011000015,123,Ann\n"), "--pay-run=december");
+        client.openSession().cancelPayout("first", "test");
+        client.openSession().submitPayout(new PayoutRequest("second", "c1", 975, "USD", DESTINATION, null, null, "first"));
+        assertThat(runCommand(5, "pay", writePayroll("third,c1,9.75,USD,011000015,123,Ann\n"), "--pay-run=december", "--add-rows")
+                        .errorOutput())
+                .contains("key second has paid");
+    }
+
+    private void checkFileInCapitals() throws IOException {
+        runCommand(0, "pay", writePayroll("Acme-x5,x5,9.50,USD,011000015,123,Ann\n"));
+        runCommand(5, "pay", writePayroll("ACME-X5,X5,9.50,USD,011000015,123,ANN\n"));
+        runCommand(0, "pay", writePayroll("Acme-X5,X5,9.50,USD,011000015,124,Bo\n"));
     }
 
     private String writePayroll(String rows) throws IOException {

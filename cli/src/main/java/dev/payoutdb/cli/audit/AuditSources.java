@@ -27,5 +27,10 @@ interface AuditSources {
         return Optional.empty();
     }
 
+    /** Returns the receipts of the scanned returns that {@link #findKeylessReturn} has not found, or else those returns. */
+    default List<AuditRecord> listUnjoinedRecords() {
+        return List.of();
+    }
+
     List<AuditRecord> lookUpReceipts(List<String> keys);
 }

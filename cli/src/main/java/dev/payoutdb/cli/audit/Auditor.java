@@ -85,23 +85,27 @@ final class Auditor {
         Tasks.runAll(partitions.getPartitions(), JOIN_THREAD_COUNT, partition -> {
             List<AuditRecord> records = partition.readNext(Integer.MAX_VALUE);
             partition.close();
-            Map<String, KeyRecords> keys = HashMap.newHashMap(records.size());
-            records.forEach(record ->
-                    keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
-            if (!sources.scansWholeLog()) {
-                // A second arrival or a return may be in another part of the log.
-                lookUpReceipts(keys, splitKeys(keys.values(), KeyRecords::hasValidRecord));
-            }
-            keys.values().forEach(key -> addKeylessReturn(key, false));
-            settleKeys(keys, deadlineNanos);
-            // A lookup may have added the returned receipt.
-            keys.values().forEach(key -> addKeylessReturn(key, key.isReturnMissing()));
-            followReplacements(keys.values());
-            report.addKeys(keys.values());
+            report.addKeys(joinRecords(records, deadlineNanos));
             progress.advance(records.size());
             return partition;
         });
+        report.addKeys(joinRecords(sources.listUnjoinedRecords(), deadlineNanos));
         return report.build();
+    }
+
+    private Collection<KeyRecords> joinRecords(List<AuditRecord> records, long deadlineNanos) throws InterruptedException {
+        Map<String, KeyRecords> keys = HashMap.newHashMap(records.size());
+        records.forEach(record -> keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
+        if (!sources.scansWholeLog()) {
+            // A second arrival or a return may be in another part of the log.
+            lookUpReceipts(keys, splitKeys(keys.values(), key -> key.hasValidRecord() && !key.key.isEmpty()));
+        }
+        keys.values().forEach(key -> addKeylessReturn(key, false));
+        settleKeys(keys, deadlineNanos);
+        // A lookup may have added the returned receipt.
+        keys.values().forEach(key -> addKeylessReturn(key, key.isReturnMissing()));
+        followReplacements(keys.values());
+        return keys.values();
     }
 
     private void addKeylessReturn(KeyRecords key, boolean isExpected) {

@@ -95,7 +95,7 @@ record HttpAuditSources(
 
     List<AuditRecord> convertReceipts(List<ProviderClient.Receipt> receipts) {
         return receipts.stream()
-                .filter(receipt -> !keylessReturns.addIfKeyless(receipt) && !foreignReceipts.contains(receipt))
+                .filter(receipt -> !keylessReturns.coverIfKeyless(receipt) && !foreignReceipts.contains(receipt))
                 .map(AuditRecord::fromReceipt)
                 .toList();
     }
@@ -106,6 +106,11 @@ record HttpAuditSources(
             keylessReturns.scanLogs(listProviders());
         }
         return keylessReturns.findReturn(receiptId);
+    }
+
+    @Override
+    public List<AuditRecord> listUnjoinedRecords() {
+        return keylessReturns.listUnjoinedRecords(listProviders(), foreignReceipts::contains);
     }
 
     private List<ProviderClient> listProviders() {

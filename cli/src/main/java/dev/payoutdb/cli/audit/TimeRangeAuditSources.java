@@ -101,6 +101,11 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
     }
 
     @Override
+    public List<AuditRecord> listUnjoinedRecords() {
+        return all.listUnjoinedRecords();
+    }
+
+    @Override
     public List<AuditRecord> lookUpPayouts(List<String> keys) {
         return all.lookUpPayouts(keys);
     }

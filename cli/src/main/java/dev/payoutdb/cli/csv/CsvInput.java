@@ -46,6 +46,9 @@ public final class CsvInput implements Closeable {
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern NUMBER = Pattern.compile("([A-Z]{3} ?)?\\P{L}*\\d\\P{L}*( ?[A-Z]{3})?");
     private static final Pattern DATE = Pattern.compile("\\d+[-/]\\d.*|\\d\\d?\\.\\d\\d?\\.\\d+");
+    /** A run's ID may have a space. The colon of a time of day does not count. */
+    private static final Pattern DERIVED_KEY = Pattern.compile("(?!.* \\d\\d?:\\d\\d\\b)[^:]*[^:\\s]:\\S.*");
+
     private static final Pattern SEPARATOR_HINT = Pattern.compile("(?i)sep=.?");
 
     private final Path path;
@@ -238,7 +241,8 @@ public final class CsvInput implements Closeable {
         boolean mayBeData = filledCells.size() >= Math.max(4, row.columns().size() - 1);
         if (requiredColumns.size() == 1) {
             // A key is all that a row of such a file needs.
-            mayBeData |= !row.getCell(requiredColumns.getFirst()).isEmpty() && !hasSpacedKey(row);
+            String key = row.getCell(requiredColumns.getFirst());
+            mayBeData |= !key.isEmpty() && (!hasSpacedKey(row) || DERIVED_KEY.matcher(key).matches());
             if (spacedTitleRowNumber == 0 && hasSpacedKey(row)) {
                 spacedTitleRowNumber = row.number();
             }

@@ -6,6 +6,7 @@ import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.SpillFile;
@@ -108,6 +109,11 @@ abstract class KeyActionCommand extends OperatorCommand {
         return Optional.empty();
     }
 
+    /** Returns whether {@link #findStaleRowRefusal} may refuse a payout, which must then be read again just before the action. */
+    boolean refusesStaleRows() {
+        return false;
+    }
+
     @Override
     protected final boolean isLongRunning() {
         return keys.isEmpty();
@@ -122,12 +128,12 @@ abstract class KeyActionCommand extends OperatorCommand {
                         || !Files.exists(reportPath)
                         || !Files.isSameFile(reportPath, keyFile),
                 "--report must not be --file");
-        try (SpillFile<String> selectedKeys = new SpillFile<>(new KeyCodec());
+        try (SpillFile<KeyFile.Row> selectedKeys = new SpillFile<>(new KeyCodec());
                 PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
             TotalsBuilder totals = new TotalsBuilder();
             AtomicLong keyCount = new AtomicLong();
-            readSelection(client, (key, payout) -> {
-                selectedKeys.append(key);
+            readSelection(client, (row, payout) -> {
+                selectedKeys.append(payout == null ? row : new KeyFile.Row(row.idempotencyKey(), payout.version()));
                 keyCount.incrementAndGet();
                 if (payout != null) {
                     totals.add(new Total(
@@ -172,7 +178,7 @@ abstract class KeyActionCommand extends OperatorCommand {
         }
     }
 
-    private void readSelection(PayoutdbClient client, BiConsumer<String, @Nullable Payout> consumer)
+    private void readSelection(PayoutdbClient client, BiConsumer<KeyFile.Row, @Nullable Payout> consumer)
             throws IOException {
         Optional<Stream<Payout>> selection = selectPayouts(client);
         checkUsage(
@@ -181,14 +187,17 @@ abstract class KeyActionCommand extends OperatorCommand {
                                 .count()
                         == 1,
                 "Select the payouts in exactly one way, such as KEY or --file");
-        selection.ifPresent(payouts -> payouts.forEach(payout -> consumer.accept(payout.idempotencyKey(), payout)));
-        lookUpKeys(client, keys, consumer);
+        BiConsumer<String, @Nullable Payout> keyConsumer =
+                (key, payout) -> consumer.accept(new KeyFile.Row(key, ResolutionFile.CURRENT_VERSION), payout);
+        selection.ifPresent(payouts -> payouts.forEach(payout -> keyConsumer.accept(payout.idempotencyKey(), payout)));
+        lookUpKeys(client, keys, keyConsumer);
         if (keyFile != null) {
             KeyFile.readRows(keyFile, csv, allowsPartialExport, BATCH_SIZE, rows -> {
                 Iterator<KeyFile.Row> remaining = rows.iterator();
-                lookUpKeys(client, Lists.transform(rows, KeyFile.Row::idempotencyKey), (key, payout) -> {
-                    checkVersion(remaining.next(), payout);
-                    consumer.accept(key, payout);
+                lookUpKeys(client, Lists.transform(rows, KeyFile.Row::idempotencyKey), (_, payout) -> {
+                    KeyFile.Row row = remaining.next();
+                    checkVersion(row, payout);
+                    consumer.accept(row, payout);
                 });
             });
         }
@@ -225,7 +234,7 @@ abstract class KeyActionCommand extends OperatorCommand {
 
     private void actOnKeys(
             PayoutdbClient client,
-            SpillFile<String> selectedKeys,
+            SpillFile<KeyFile.Row> selectedKeys,
             Report report,
             OutputStream reportOutput,
             Progress progress)
@@ -233,14 +242,14 @@ abstract class KeyActionCommand extends OperatorCommand {
         reportOutput.write((CsvCells.BYTE_ORDER_MARK + CsvCells.formatRow(KeyColumn.NAME, "result", "detail"))
                 .getBytes(StandardCharsets.UTF_8));
         int roundSize = BATCH_SIZE * CONCURRENT_BATCH_COUNT;
-        for (List<String> round = selectedKeys.readNext(roundSize);
+        for (List<KeyFile.Row> round = selectedKeys.readNext(roundSize);
                 !round.isEmpty();
                 round = selectedKeys.readNext(roundSize)) {
-            Iterator<String> roundKeys = round.iterator();
+            Iterator<String> roundKeys = Lists.transform(round, KeyFile.Row::idempotencyKey).iterator();
             for (Result result : Iterables.concat(Tasks.runAll(
                     Lists.partition(round, BATCH_SIZE),
                     CONCURRENT_BATCH_COUNT,
-                    batch -> performAction(client, batch)))) {
+                    batch -> actOnUnchangedRows(client, batch)))) {
                 Problem error = result.error();
                 KeyResult row = error == null
                         ? describeSuccess(roundKeys.next(), result.getOrThrow())
@@ -263,6 +272,30 @@ abstract class KeyActionCommand extends OperatorCommand {
         }
     }
 
+    /** A payout may have changed while the question was open, or while its shard was unavailable. */
+    private List<Result> actOnUnchangedRows(PayoutdbClient client, List<KeyFile.Row> rows) {
+        List<String> rowKeys = rows.stream().map(KeyFile.Row::idempotencyKey).toList();
+        if (!refusesStaleRows()) {
+            return performAction(client, rowKeys);
+        }
+        List<Result> results = new ArrayList<>(PayoutLookup.lookUpPayouts(client, rowKeys));
+        List<Integer> unchangedIndexes = new ArrayList<>();
+        for (int index = 0; index < rows.size(); index++) {
+            Payout payout = results.get(index).payout();
+            Optional<String> refusal = payout != null && rows.get(index).isStale(payout.version())
+                    ? findStaleRowRefusal(payout)
+                    : Optional.empty();
+            if (refusal.isPresent()) {
+                results.set(index, new Result(null, new Problem(409, "precondition_failed", refusal.get(), null, null, null)));
+            } else if (payout != null) {
+                unchangedIndexes.add(index);
+            }
+        }
+        Iterator<Result> actionResults = performAction(client, unchangedIndexes.stream().map(rowKeys::get).toList()).iterator();
+        unchangedIndexes.forEach(index -> results.set(index, actionResults.next()));
+        return results;
+    }
+
     private void printReport(Report report, Terminal terminal) {
         if (json) {
             terminal.printJson(report);
@@ -281,15 +314,16 @@ abstract class KeyActionCommand extends OperatorCommand {
         }
     }
 
-    private static final class KeyCodec implements SpillFile.Codec<String> {
+    private static final class KeyCodec implements SpillFile.Codec<KeyFile.Row> {
         @Override
-        public void write(DataOutput output, String key) throws IOException {
-            output.writeUTF(key);
+        public void write(DataOutput output, KeyFile.Row row) throws IOException {
+            output.writeUTF(row.idempotencyKey());
+            output.writeLong(row.version());
         }
 
         @Override
-        public String read(DataInput input) throws IOException {
-            return input.readUTF();
+        public KeyFile.Row read(DataInput input) throws IOException {
+            return new KeyFile.Row(input.readUTF(), input.readLong());
         }
     }
 }

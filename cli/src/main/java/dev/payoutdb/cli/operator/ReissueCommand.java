@@ -54,9 +54,14 @@ public final class ReissueCommand extends KeyActionCommand {
     }
 
     @Override
+    boolean refusesStaleRows() {
+        return true;
+    }
+
+    @Override
     Optional<String> findStaleRowRefusal(Payout payout) {
         return payout.cancellation() != null && payout.replacedBy() == null
-                ? Optional.of("The payout was cancelled on request, and has changed since the export.")
+                ? Optional.of("The payout was cancelled on request, and has changed since it was exported or selected.")
                 : Optional.empty();
     }
 

@@ -1,6 +1,7 @@
 package dev.payoutdb.cli.pay;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.SpillPartitions;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the new rows of a run that has several files with its payouts by payee and amount, because keys may be rewritten
- * in any way. A payout whose key the file also has is not a candidate: that file lists both wages.
+ * in any way. A payout whose key, or whose original's key, the file also has is not a candidate: that file lists both wages.
  */
 final class AddedRows implements Closeable {
     private static final int LOOKUP_BATCH_SIZE = 10_000;
@@ -54,13 +55,14 @@ final class AddedRows implements Closeable {
 
     private record Wage(
             String key,
+            String replacedKey,
             String accountId,
             long amountMinor,
             String currency,
             @Nullable Destination destination) {}
 
     private record Entry(
-            Criterion criterion, String signature, Source source, long rowNumber, String key, String accountId) {}
+            Criterion criterion, String signature, Source source, long rowNumber, String key, String replacedKey, String accountId) {}
 
     private final PayoutdbClient client;
     private final String payRun;
@@ -111,6 +113,7 @@ final class AddedRows implements Closeable {
             addWage(
                     new Wage(
                             request.idempotencyKey(),
+                            "",
                             request.accountId(),
                             request.amountMinor(),
                             request.currency(),
@@ -141,11 +144,11 @@ final class AddedRows implements Closeable {
     }
 
     private void addPayout(Payout payout) {
-        // The payout that a replacement replaces stands for their wage.
-        if (EarlierPayments.mayPayWorker(payout) && payout.replaces() == null) {
+        if (EarlierPayments.mayPayWorker(payout)) {
             addWage(
                     new Wage(
                             payout.idempotencyKey(),
+                            Strings.nullToEmpty(payout.replaces()),
                             payout.accountId(),
                             payout.amountMinor(),
                             payout.currency(),
@@ -161,7 +164,7 @@ final class AddedRows implements Closeable {
             if (!fields.isEmpty()) {
                 String signature = criterion.name() + fields;
                 entries.append(
-                        signature, new Entry(criterion, signature, source, rowNumber, wage.key(), wage.accountId()));
+                        signature, new Entry(criterion, signature, source, rowNumber, wage.key(), wage.replacedKey(), wage.accountId()));
             }
         }
     }
@@ -208,7 +211,7 @@ final class AddedRows implements Closeable {
         List<Entry> payouts =
                 group.stream().filter(entry -> entry.rowNumber() == 0).toList();
         Entry omitted = payouts.stream()
-                .filter(payout -> !fileKeys.contains(payout.key()))
+                .filter(payout -> !fileKeys.contains(payout.key()) && !fileKeys.contains(payout.replacedKey()))
                 .findFirst()
                 .orElse(null);
         // Fields that the run's payouts share across accounts identify no worker.
@@ -261,6 +264,7 @@ final class AddedRows implements Closeable {
             output.writeUTF(entry.source().name());
             output.writeLong(entry.rowNumber());
             output.writeUTF(entry.key());
+            output.writeUTF(entry.replacedKey());
             output.writeUTF(entry.accountId());
         }
 
@@ -271,6 +275,7 @@ final class AddedRows implements Closeable {
                     input.readUTF(),
                     Source.valueOf(input.readUTF()),
                     input.readLong(),
+                    input.readUTF(),
                     input.readUTF(),
                     input.readUTF());
         }

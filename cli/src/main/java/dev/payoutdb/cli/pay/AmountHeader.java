@@ -4,16 +4,31 @@ import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.text.DecimalFormatSymbols;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** The unit that the header of the amount column states, which must be the major unit of each row's currency. */
 final class AmountHeader {
     private static final Pattern OTHER_UNIT = Pattern.compile(
-            "(.*_)?(cents?|centavos|centimes|minor|pence|pennies|paise|fils|percent|pct|thousands|000s?)(_.*)?");
-    private static final Pattern OTHER_UNIT_SYMBOL = Pattern.compile("[¢￠%‰]");
+            "(.*_)?(cents?|centavos|centimes|minor|pence|pennies|paise|fils|percent|pct|thousands|000s?)(_.*)?|(amount|amt|pay|net)cents");
+    private static final Pattern OTHER_UNIT_SYMBOL = Pattern.compile("(?i)[¢￠%‰]|\\((p|c|ct|k)\\)");
     private static final Pattern CURRENCY_SYMBOL = Pattern.compile("\\p{Sc}");
+    private static final Map<String, String> SYMBOLS_BY_NAME =
+            Map.of("euro", "€", "euros", "€", "dollars", "$", "sterling", "£", "yen", "¥");
 
+    /** These codes name a currency only in capitals. */
+    private static final Set<String> CODES_THAT_ARE_WORDS =
+            Set.of("all", "bam", "bob", "cop", "cup", "gel", "mad", "mop", "pen", "rub", "sos", "std", "top", "try");
+
+    private final Map<Currency, String> symbolsByCurrency = new ConcurrentHashMap<>();
     private final String text;
     private final List<String> symbols;
     private final List<Currency> currencies;
@@ -26,18 +41,38 @@ final class AmountHeader {
                     "the amount column has the header \"%s\", but amounts must be in major units, such as 1840.50 for dollars. Convert the column, and correct its header."
                             .formatted(text));
         }
-        symbols =
-                CURRENCY_SYMBOL.matcher(text).results().map(MatchResult::group).toList();
-        List<String> words = List.of(text.split("[^A-Za-z]+", -1));
+        List<String> words = List.of(text.split("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])", -1));
+        symbols = Stream.concat(
+                        CURRENCY_SYMBOL.matcher(text).results().map(MatchResult::group),
+                        words.stream().map(word -> SYMBOLS_BY_NAME.get(word.toLowerCase(Locale.ROOT))).filter(Objects::nonNull))
+                .toList();
         currencies = Currency.getAvailableCurrencies().stream()
-                .filter(currency -> words.contains(currency.getCurrencyCode()))
+                .filter(currency -> words.stream().anyMatch(word -> isCodeOf(currency, word)))
                 .toList();
     }
 
-    void checkCurrency(Currency currency) throws InvalidRowException {
+    private static boolean isCodeOf(Currency currency, String word) {
+        return CODES_THAT_ARE_WORDS.contains(word.toLowerCase(Locale.ROOT))
+                ? word.equals(currency.getCurrencyCode())
+                : word.equalsIgnoreCase(currency.getCurrencyCode());
+    }
+
+    /** Returns a text that has the symbols of {@code currency} in the countries that use it. */
+    private static String findSymbols(Currency currency) {
         String symbol = AmountParser.getSymbol(currency);
+        return !symbol.isEmpty()
+                ? symbol
+                : Locale.availableLocales()
+                        .map(DecimalFormatSymbols::getInstance)
+                        .filter(format -> currency.equals(format.getCurrency()))
+                        .map(DecimalFormatSymbols::getCurrencySymbol)
+                        .collect(Collectors.joining());
+    }
+
+    void checkCurrency(Currency currency) throws InvalidRowException {
         if ((!currencies.isEmpty() && !currencies.contains(currency))
-                || (!symbols.isEmpty() && !symbol.isEmpty() && symbols.stream().noneMatch(symbol::contains))) {
+                || (!symbols.isEmpty()
+                        && symbols.stream().noneMatch(symbolsByCurrency.computeIfAbsent(currency, AmountHeader::findSymbols)::contains))) {
             throw new InvalidRowException(
                     "currency is %s, but the amount's header \"%s\" names another currency".formatted(currency, text));
         }

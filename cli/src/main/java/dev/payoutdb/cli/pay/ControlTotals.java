@@ -2,6 +2,7 @@ package dev.payoutdb.cli.pay;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Verify;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
@@ -44,8 +45,8 @@ final class ControlTotals {
     /** What the payouts of one currency have shown so far. */
     private static final class CurrencyRows {
         final Sum sum = new Sum();
-        long firstRowNumber;
-        long firstAmountMinor;
+        long largestRowNumber;
+        long largestAmountMinor;
         /** The first row whose amount is the sum of those before it, or 0. */
         long sumRowNumber;
     }
@@ -88,9 +89,9 @@ final class ControlTotals {
     void addPayout(CsvInput.Row row, PayoutRequest request) {
         splitAmounts.addRow(row);
         CurrencyRows rows = rowsByCurrency.computeIfAbsent(request.currency(), _ -> new CurrencyRows());
-        if (rows.firstRowNumber == 0) {
-            rows.firstRowNumber = row.number();
-            rows.firstAmountMinor = request.amountMinor();
+        if (request.amountMinor() > rows.largestAmountMinor) {
+            rows.largestRowNumber = row.number();
+            rows.largestAmountMinor = request.amountMinor();
         }
         boolean isFilledDown = lastPayout != null && lastPayout.destination().equals(request.destination());
         if (rows.sumRowNumber == 0
@@ -129,9 +130,10 @@ final class ControlTotals {
         return TOTAL_LABEL.matcher(cell.strip()).matches();
     }
 
-    private static int countDecimalPlaces(String amount) {
-        int separatorIndex = Math.max(amount.lastIndexOf('.'), amount.lastIndexOf(','));
-        return separatorIndex < 0 ? 0 : amount.length() - separatorIndex - 1;
+    /** Counts digits instead of looking for the decimal separator, which a group separator may resemble. */
+    private static boolean hasAllDecimals(String cell, long amountMinor) {
+        return CharMatcher.is('0').trimLeadingFrom(CharMatcher.inRange('0', '9').retainFrom(cell)).length()
+                >= Long.toString(amountMinor).length();
     }
 
     /** Throws unless every expectation holds. {@code sums} are those of the file's payouts, by currency. */
@@ -166,15 +168,13 @@ final class ControlTotals {
 
     private void checkForUnlabelledTotal(String currency) {
         CurrencyRows rows = requireNonNull(rowsByCurrency.get(currency));
-        boolean isFirstRowSum = rows.sum.getCount() > MIN_SUMMED_ROW_COUNT
-                && rows.sum.getAmountMinor().equals(BigInteger.valueOf(2 * rows.firstAmountMinor));
-        if (isFirstRowSum || rows.sumRowNumber > 0) {
+        boolean isLargestRowSum = rows.sum.getCount() > MIN_SUMMED_ROW_COUNT
+                && rows.sum.getAmountMinor().equals(BigInteger.valueOf(2 * rows.largestAmountMinor));
+        if (isLargestRowSum || rows.sumRowNumber > 0) {
             throw input.createError(
-                    "row %d may be a total: its amount is the sum of the %s payouts %s it. Delete the row, or if it is a wage, pass --expect-count or --expect-total. Nothing was sent."
+                    "row %d may be a total: its amount is the sum of other %s payouts. Delete the row, or if it is a wage, pass --expect-count or --expect-total. Nothing was sent."
                             .formatted(
-                                    isFirstRowSum ? rows.firstRowNumber : rows.sumRowNumber,
-                                    currency,
-                                    isFirstRowSum ? "after" : "before"));
+                                    isLargestRowSum ? rows.largestRowNumber : rows.sumRowNumber, currency));
         }
     }
 
@@ -216,7 +216,7 @@ final class ControlTotals {
         int fractionDigitCount = Currency.getInstance(request.currency()).getDefaultFractionDigits();
         return !Character.isLetter(cell.charAt(cell.length() - 1))
                 && Character.getType(cell.charAt(cell.length() - 1)) != Character.CURRENCY_SYMBOL
-                && (fractionDigitCount == 0 || countDecimalPlaces(cell) < fractionDigitCount);
+                && (fractionDigitCount == 0 || !hasAllDecimals(cell, request.amountMinor()));
     }
 
     private static ExpectedTotal parseOption(String option) {

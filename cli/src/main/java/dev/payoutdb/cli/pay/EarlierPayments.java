@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -71,7 +72,8 @@ final class EarlierPayments {
     private final Map<Long, Map<String, String>> sampledRows = new HashMap<>();
 
     private final BitSet uncheckedRowNumbers = new BitSet();
-    private volatile boolean isSampleChecked;
+    private volatile boolean hasSamplePassed;
+    private volatile boolean hasRefusedRow;
     private volatile boolean hasStoredRow;
 
     EarlierPayments(PayrollOptions options, boolean derivesKeys) {
@@ -89,9 +91,9 @@ final class EarlierPayments {
         uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
     }
 
-    /** Every row counts as sampled until the sample has a result, and once that has shown a cancelled run. */
+    /** Every row counts as sampled until the whole sample has passed, and once a row has shown a cancelled run. */
     private boolean isSampled(PayrollRow row) {
-        return !isSampleChecked || cancelledRuns.hasOpenRun() || sampledRows.containsKey(row.rowNumber());
+        return !hasSamplePassed || cancelledRuns.hasOpenRun() || sampledRows.containsKey(row.rowNumber());
     }
 
     /**
@@ -119,7 +121,7 @@ final class EarlierPayments {
 
     /**
      * Returns the keys that a formula would have built from other spellings of the account ID. A rewritten column shows in any sampled
-     * row, so these keys decide nothing while their shard is unavailable.
+     * row, so these keys decide nothing while their shard is unavailable, unless a row has been refused.
      */
     private Set<String> listKeysOfRewrittenAccount(PayrollRow row) {
         String key = row.request().idempotencyKey();
@@ -186,26 +188,15 @@ final class EarlierPayments {
             compareCancelledRuns(
                     client, newRows.stream().filter(this::isSampled).toList(), histories, errors);
         }
-        compareCandidates(
-                client,
-                newRows.stream()
-                        .flatMap(row ->
-                                listCandidates(
-                                        row,
-                                        requireNonNull(
-                                                histories.get(row.request().accountId())))
-                                        .stream())
-                        .toList(),
-                errors);
+        List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories);
+        newRows.forEach(row -> candidates.addAll(
+                listCandidates(row, requireNonNull(histories.get(row.request().accountId())))));
+        compareCandidates(client, candidates, errors);
         uncheckedRows.stream()
                 .filter(row -> row.creationRefusal() != null)
                 .forEach(row -> errors.put(row.rowNumber(), createRefusal(requireNonNull(row.creationRefusal()))));
         acceptStoredRows(client, uncheckedRows, errors);
         markPassedRows(uncheckedRows, errors.keySet());
-        if (uncheckedRows.stream()
-                .anyMatch(row -> sampledRows.containsKey(row.rowNumber()) && !errors.containsKey(row.rowNumber()))) {
-            isSampleChecked = true;
-        }
         errors.replaceAll((_, error) -> error.withOutcome(Outcome.NOT_COMMITTED));
         return errors;
     }
@@ -237,6 +228,8 @@ final class EarlierPayments {
         rows.stream()
                 .filter(row -> !failedRowNumbers.contains(row.rowNumber()))
                 .forEach(row -> uncheckedRowNumbers.clear(Math.toIntExact(row.rowNumber())));
+        int firstRowNumber = uncheckedRowNumbers.nextSetBit(0);
+        hasSamplePassed = !sampledRows.containsKey((long) firstRowNumber);
     }
 
     /** Returns the newest keys of each account of {@code rows}. The rows of an account that cannot be read get an error instead. */
@@ -349,6 +342,39 @@ final class EarlierPayments {
         return candidates;
     }
 
+    /** Returns the similar keys of the accounts whose IDs differ only in case from that of a sampled row with a new account. */
+    private List<Candidate> listCandidatesOfOtherCase(
+            PayoutdbClient client, List<PayrollRow> rows, Map<String, List<String>> histories) {
+        List<PayrollRow> rowsByIndex = new ArrayList<>();
+        List<String> accountIds = new ArrayList<>();
+        for (PayrollRow row : rows) {
+            String accountId = row.request().accountId();
+            if (!allowsSimilarKeys && isSampled(row) && requireNonNull(histories.get(accountId)).isEmpty()) {
+                for (String spelling : List.of(accountId.toLowerCase(Locale.ROOT), accountId.toUpperCase(Locale.ROOT))) {
+                    if (!spelling.equals(accountId)) {
+                        rowsByIndex.add(row);
+                        accountIds.add(spelling);
+                    }
+                }
+            }
+        }
+        List<AccountKeys> results = lookUpAccountKeys(client, accountIds, HISTORY_LENGTH);
+        List<Candidate> candidates = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            PayrollRow row = rowsByIndex.get(index);
+            List<String> history = requireNonNullElse(results.get(index).idempotencyKeys(), List.of());
+            for (String key : selectSimilarKeys(row.request(), history)) {
+                // IDs that differ in case may also be those of two workers.
+                candidates.add(new Candidate(
+                        row,
+                        key,
+                        true,
+                        payout -> hasSameHolder(row.request(), payout) ? createRepetitionRefusal(row, payout) : null));
+            }
+        }
+        return candidates;
+    }
+
     private List<String> selectSimilarKeys(PayoutRequest request, List<String> history) {
         if (history.isEmpty()) {
             return history;
@@ -362,20 +388,23 @@ final class EarlierPayments {
                 .toList();
     }
 
-    private static void compareCandidates(
+    private void compareCandidates(
             PayoutdbClient client, List<Candidate> candidates, Map<Long, Problem> errors) {
         List<Result> results = PayoutLookup.lookUpPayouts(
                 client, candidates.stream().map(Candidate::key).toList());
         for (int index = 0; index < results.size(); index++) {
             Candidate candidate = candidates.get(index);
+            Payout payout = results.get(index).payout();
+            Problem refusal = payout != null && mayPayWorker(payout) ? candidate.refusal().apply(payout) : null;
+            if (refusal != null) {
+                errors.put(candidate.row().rowNumber(), refusal);
+                hasRefusedRow = true;
+            }
+        }
+        for (int index = 0; index < results.size(); index++) {
+            Candidate candidate = candidates.get(index);
             Problem error = results.get(index).error();
-            if (error == null) {
-                Payout payout = results.get(index).getOrThrow();
-                Problem refusal = mayPayWorker(payout) ? candidate.refusal().apply(payout) : null;
-                if (refusal != null) {
-                    errors.put(candidate.row().rowNumber(), refusal);
-                }
-            } else if (candidate.isRequired() && !PayoutLookup.isAbsence(error)) {
+            if (error != null && !PayoutLookup.isAbsence(error) && (candidate.isRequired() || hasRefusedRow)) {
                 errors.putIfAbsent(candidate.row().rowNumber(), error);
             }
         }
@@ -393,10 +422,12 @@ final class EarlierPayments {
 
     private static boolean hasSamePayee(PayoutRequest request, Payout payout) {
         return new IdentifierSpelling(request.accountId()).isConfusableWith(new IdentifierSpelling(payout.accountId()))
-                || (payout.destination() != null
-                        && payout.destination()
-                                .holderName()
-                                .equals(request.destination().holderName()));
+                || hasSameHolder(request, payout);
+    }
+
+    private static boolean hasSameHolder(PayoutRequest request, Payout payout) {
+        return payout.destination() != null
+                && payout.destination().holderName().equalsIgnoreCase(request.destination().holderName());
     }
 
     private static Problem createRepetitionRefusal(PayrollRow row, Payout payout) {

@@ -18,6 +18,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -52,6 +53,11 @@ final class IdentifierSpelling {
             Pattern.compile("(?<=\\d)[,. '’\\u00a0\\u202f](?=\\d{3}(?!\\d)|\\d\\d,\\d{3})");
     private static final Pattern DECIMAL_NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
     private static final Pattern PLAIN_TEXT = Pattern.compile("(?!(?i:true|false)$)(?!\\d+$)[A-Za-z0-9][-\\w:./]*");
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<!\\d) | (?!\\d)");
+    private static final Pattern SEPARATED_NUMBERS = Pattern.compile("\\d[-_:./ ]+\\d");
+    private static final Pattern CONTAINED_DATE = Pattern.compile(
+            "(?<!\\d)(20\\d\\d([-/.]\\d\\d?[-/.]\\d\\d?|\\d{4})|\\d\\d?[-/. ](\\d\\d?|[A-Za-z]{3})[-/. ](20)?\\d\\d|[45]\\d{4})(?!\\d)");
+    private static final CharMatcher PUNCTUATION = CharMatcher.anyOf("-_:./ ");
     private static final CharMatcher LOST_CHARACTERS = CharMatcher.anyOf("?\uFFFD");
     private static final List<Charset> LATIN_CHARSETS =
             List.of(StandardCharsets.US_ASCII, StandardCharsets.ISO_8859_1, Charset.forName("windows-1252"));
@@ -71,8 +77,9 @@ final class IdentifierSpelling {
         this.text = text;
         String value = CsvCells.removeTextMarker(text);
         String ungrouped = GROUP_SEPARATOR.matcher(value).replaceAll("");
-        canonicalForms.add(canonicalize(value));
-        canonicalForms.add(canonicalize(ungrouped));
+        for (String spelling : new HashSet<>(List.of(value, ungrouped, transliterate(value)))) {
+            canonicalForms.add(WORD_SEPARATOR.matcher(canonicalize(spelling)).replaceAll(""));
+        }
         for (String number : List.of(value, ungrouped)) {
             if (DECIMAL_NUMBER.matcher(number).matches()) {
                 BigDecimal decimal = new BigDecimal(number.replace(',', '.'));
@@ -101,6 +108,9 @@ final class IdentifierSpelling {
                         && !Collections.disjoint(roundedForms, other.canonicalForms))
                 || !Collections.disjoint(canonicalForms, other.roundedForms)
                 || isReformattedDate(other)
+                || hasReformattedDate(other)
+                || joinsNumbersOf(other)
+                || other.joinsNumbersOf(this)
                 || (asciiForm.equals(other.asciiForm) && isTranscoded(other));
     }
 
@@ -110,6 +120,37 @@ final class IdentifierSpelling {
                 && other.dateParts.size() >= 2
                 && (completesDate(dateParts, other.dateParts) || completesDate(other.dateParts, dateParts))
                 && !getDateFormat().equals(other.getDateFormat());
+    }
+
+    /** Returns whether the two differ only in the format of a date that they contain, as in keys that a formula builds. */
+    private boolean hasReformattedDate(IdentifierSpelling other) {
+        return CONTAINED_DATE.matcher(text).find()
+                && !getDateFormat().equals(other.getDateFormat())
+                && !Collections.disjoint(listIsoDateForms(), other.listIsoDateForms());
+    }
+
+    private Set<String> listIsoDateForms() {
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        return CONTAINED_DATE
+                .matcher(text)
+                .results()
+                .flatMap(match -> DateCells.listReadings(match.group(), today).stream()
+                        .map(date -> canonicalize(
+                                text.substring(0, match.start()) + ' ' + date + ' ' + text.substring(match.end()))))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether this is {@code other} without its punctuation. The canonical form keeps numbers apart, as in 1-11 and 11-1. */
+    private boolean joinsNumbersOf(IdentifierSpelling other) {
+        return text.length() < other.text.length()
+                && PUNCTUATION.removeFrom(text).equalsIgnoreCase(PUNCTUATION.removeFrom(other.text))
+                && !SEPARATED_NUMBERS.matcher(text).find();
+    }
+
+    private static String transliterate(String text) {
+        return CharMatcher.ascii().matchesAllOf(text)
+                ? text
+                : text.toLowerCase(Locale.ROOT).replace("ä", "ae").replace("ö", "oe").replace("ü", "ue").replace("ß", "ss");
     }
 
     /** A spreadsheet completes a date with the first day of the month or with the current year. */

@@ -30,7 +30,8 @@ final class InstructionColumn {
 
     private static final Predicate<String> EXECUTION_DATE_PHRASE = compileWords(EXECUTION + " ?(date|day|dt)|"
             + EXECUTION + " (on|at|for|after)$|(date|day|when) (of|for|to|to be) (the )?(" + EXECUTION
-            + "|paid|sent)|date (paid|payable|due)|not before|no earlier than|(hold|defer|delay) (until|through|till)");
+            + "|paid|sent)|date (paid|payable|due)|not before|no earlier than|(hold|held|defer(red)?|delay(ed)?|postponed?|paused?|suspend(ed)?) (until|through|till)"
+            + "|to be (paid|sent|released|processed) (on|at|after|from)");
     private static final Predicate<String> OTHER_DATE_WORD = compileWords(
             "period|week|start(ing)?|begin|end(s|ing)?|through|thru|next|last|prior|previous|expir\\w*|valid|contract|review|renewal|anniversary"
                     + "|retire\\w*|term(ination)?|leav(e|ing)|hire|birth\\w*|dob|probation|rate|increase|frequency|to|until|from|permit|visa|licen[cs]e|id|number|no");
@@ -39,7 +40,7 @@ final class InstructionColumn {
     private static final Predicate<String> TYPE_WORD = compileWords("type|kind|action|operation|instruction|status");
     private static final Predicate<String> STOP_WORD = compileWords(
             "(on|with)?hold|held|(do ?not|don ?t|no) ?(pay|send|process|release)|dnp|skip(ped)?|excluded?|void(ed)?|cancel(l?ed)?|stop(ped)?|suspend(ed)?"
-                    + "|blocked|frozen|freeze|revers(al|ed?)|already paid|paid already|deleted|prenote|rejected|(un|not )(approved|authori[sz]ed)|pending approval");
+                    + "|blocked|frozen|freeze|paused?|omit(ted)?|revers(al|ed?)|already paid|paid already|deleted|prenote|rejected|(un|not )(approved|authori[sz]ed)|pending approval");
     private static final Predicate<String> HOLD_WORD =
             compileWords("(on)?hold|(do ?not|don ?t) ?(pay|send|process|release)");
     private static final Predicate<String> RELEASE_WORD = compileWords(
@@ -61,11 +62,21 @@ final class InstructionColumn {
     private static final Predicate<String> RELEASE_FLAG_NAME = compilePredicate("(ok to |ready to |should |to )?("
             + PAYMENT + " )?(pay|included?|release|ready|send)( now| status)?|included? in " + PAYMENT + "( run)?");
 
+    /** Such a header may also have an amount or a name, so only a no counts. */
+    private static final Predicate<String> RELEASE_QUESTION = compilePredicate(
+            "((ok to |ready to |should |to )?(pay|payable|process|included?|send|release)|to be (paid|processed|sent|released|included))"
+                    + "( (in|this|the|for|current|pay|payroll|payment|run|batch|file|month|week|period|cycle|employee|worker|row|now|today))*");
+
+    private static final Predicate<String> COUNT_WORD = compileWords("(?!this\\b|status\\b|yes\\b|is\\b)\\w+s|count|number");
+    private static final Predicate<String> REVIEW_WORD = compileWords("review|verification|validation|audit");
+
+    private static final Predicate<String> STOP_PHRASE_VALUE = compilePredicate(
+            ".*\\b((do[-_ ]not|don.?t|not to be)[-_ ](pay|paid|send|sent|process|release)|on[-_ ]?hold|(hold|stop(ped)?) (the |this )?pay\\w*|please hold"
+                    + "|(pay|payment|payroll) (hold|held|stopped|cancel(l?ed))|already paid|(pending|awaiting|needs) approval|not (yet )?approved)\\b.*");
     private static final Predicate<String> STOP_VALUE = compilePredicate(
             "\\W*((direct |ach )?(debit|revers(al|ed?))|dbit|claw ?back|charge ?back|withdrawal|prenote|void(ed)?|cancel(l?ed)?|(on[-_ ]?)?hold|held"
                     + "|stop(ped)?|skip(ped)?|excluded?|rejected|blocked|suspended|frozen|unapproved)(\\W*|\\s*[-:;,(].*)"
-                    + "|(hold|skip)\\b.*|.*\\b((do[-_ ]not|don.?t|not to be)[-_ ](pay|paid|send|sent|process|release)|on[-_ ]?hold|(hold|stop(ped)?) (the |this )?pay\\w*|please hold"
-                    + "|(pay|payment|payroll) (hold|held|stopped|cancel(l?ed))|already paid|(pending|awaiting|needs) approval|not (yet )?approved)\\b.*");
+                    + "|(hold|skip)\\b.*").or(STOP_PHRASE_VALUE);
     private static final Predicate<String> STOP_TYPE_VALUE = STOP_VALUE.or(
             compileWords(
                     "debit(?! card)|dbit|revers(al|ed?)|claw ?back|charge ?back|withdrawal|pre ?note|void(ed)?|cancel(l?ed)?|hold|held|stop(ped)?|skip(ped)?|rejected|blocked|suspended|frozen"));
@@ -77,10 +88,10 @@ final class InstructionColumn {
             compilePredicate("|c|cr|crdt|credit|\\+|out(bound|going)?|push");
     private static final Predicate<String> FALSE_VALUE =
             compilePredicate("|-|n|no|f|false|none|n/a|no hold|not on hold|released|0+([.,]0+)?");
-    private static final Predicate<String> TRUE_VALUE = STOP_VALUE.or(compilePredicate("y|yes|t|true|x|on"));
+    private static final Predicate<String> TRUE_VALUE = STOP_VALUE.or(compilePredicate("y|yes|t|true|x|on|[✓✔☑✅]\\uFE0F?"));
     private static final Predicate<String> NEGATIVE_VALUE =
             STOP_VALUE.or(compilePredicate("n|no|false|denied|declined|tb[acd]|pending.*|awaiting.*"));
-    private static final Predicate<String> MISSING_APPROVAL_VALUE = NEGATIVE_VALUE.or(compilePredicate("|-|none|n/a"));
+    private static final Predicate<String> MISSING_APPROVAL_VALUE = NEGATIVE_VALUE.or(compilePredicate("|-|0|none|n/a"));
     private static final Predicate<String> RELEASE_VALUE = compilePredicate(
             "y|yes|t|true|x|ok|pay|approved|authori[sz]ed|released?|ready( to pay)?|active|new|valid|confirmed|final|\\D?[1-9][\\d.,]*");
 
@@ -106,7 +117,7 @@ final class InstructionColumn {
         String words = name.replace('_', ' ');
         String subject =
                 NEUTRAL_WORD.matcher(name).replaceAll("").replaceAll("_+", " ").strip();
-        mayBeExecutionDate = !OTHER_DATE_WORD.test(words);
+        mayBeExecutionDate = !OTHER_DATE_WORD.test(words) || words.matches("(pay|payable) from( date)?");
         isExecutionDate = words.matches("date( [dmy]+)*") || EXECUTION_DATE_PHRASE.test(words);
         isDayFirstExecutionDate = NonEnglishInstructions.isExecutionDate(words);
         Predicate<String> nonEnglishRule =
@@ -129,7 +140,7 @@ final class InstructionColumn {
         }
         if (STOP_WORD.test(words)) {
             // Beside other words, as in "Cancelled shifts", the column may as well have a count or a text.
-            return TRUE_VALUE.negate();
+            return (COUNT_WORD.test(words) ? TRUE_VALUE : TRUE_VALUE.or("1"::equals)).negate();
         }
         if (subject.matches("(pay |processing )?status( code)?")
                 || (subject.equals("state") && !words.matches("(bank )?state"))) {
@@ -137,6 +148,9 @@ final class InstructionColumn {
         }
         if (RELEASE_FLAG_NAME.test(flagName)) {
             return RELEASE_VALUE;
+        }
+        if (RELEASE_QUESTION.test(flagName)) {
+            return NEGATIVE_VALUE.or("0"::equals).negate();
         }
         if (RELEASE_WORD.test(words) && !DESCRIPTIVE_WORD.test(words)) {
             if (ATTRIBUTE_WORD.test(words)) {
@@ -146,9 +160,9 @@ final class InstructionColumn {
             return LEADING_RELEASE_WORD.test(subject) ? NEGATIVE_VALUE.negate() : RELEASE_VALUE;
         }
         if (TYPE_WORD.test(words)) {
-            return STOP_TYPE_VALUE.negate();
+            return (REVIEW_WORD.test(words) ? STOP_TYPE_VALUE.or(NEGATIVE_VALUE) : STOP_TYPE_VALUE).negate();
         }
-        return LABEL_NAME.test(words) ? _ -> true : STOP_VALUE.negate();
+        return (LABEL_NAME.test(words) ? STOP_PHRASE_VALUE : STOP_VALUE).negate();
     }
 
     void checkRow(CsvInput.Row row) throws InvalidRowException {

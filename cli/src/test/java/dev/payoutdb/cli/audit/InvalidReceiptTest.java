@@ -123,6 +123,18 @@ class InvalidReceiptTest {
     }
 
     @Test
+    void findsKeylessReturnWhoseReceiptIsOutsideTheAudit() throws IOException {
+        String bankReturn = "{\"receipt_id\": \"r3\", \"result\": \"returned\", \"returned_receipt_id\": \"r2\"}";
+        String later = OTHER.replace("}", ", \"received_at\": \"2027-02-01T00:00:00Z\"}");
+
+        assertThat(runAudit(List.of(VALID, bankReturn)).findValuesAsText("kind"))
+                .containsExactly("receipt_without_payout");
+        assertThat(runAudit(List.of(VALID, later, bankReturn), 4, "--before=2027-01-01").findValuesAsText("idempotency_key"))
+                .containsExactly("b");
+        runAudit(List.of(VALID, OTHER.replace("\"b\"", "\"earlier\""), bankReturn), 0);
+    }
+
+    @Test
     void countsTheReceiptsOfARetiredProvider() throws IOException {
         HttpServer retired = startServer(List.of(VALID));
         try {
@@ -178,8 +190,11 @@ class InvalidReceiptTest {
 
     private static void sendReply(HttpExchange exchange, List<String> log) throws IOException {
         String path = exchange.getRequestURI().getPath();
-        boolean isFirstPage =
-                !new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).contains("cursor");
+        String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        boolean isFirstPage = !request.contains("cursor");
+        List<String> matches = log.stream()
+                .filter(receipt -> Stream.of("\"a\"", "\"b\"").anyMatch(key -> request.contains(key) && receipt.contains(key)))
+                .toList();
         String query = String.valueOf(exchange.getRequestURI().getQuery());
         // A log whose first receipt has a time gives that receipt a page of its own.
         boolean endsAtFirstReceipt = path.equals("/v1/receipts")
@@ -197,9 +212,9 @@ class InvalidReceiptTest {
                 String.join(
                         ",",
                         isFirstPage
-                                ? log.stream().limit(1).toList()
-                                : log.stream().skip(1).toList());
-            case "/v1/payout-lookups" -> "{\"payout\": {" + FIELDS + ", \"state\": \"paid\"}}";
+                                ? matches.stream().limit(1).toList()
+                                : matches.stream().skip(1).toList());
+            case "/v1/payout-lookups" -> request.contains("\"a\"") ? "{\"payout\": {" + FIELDS + ", \"state\": \"paid\"}}" : "{\"error\": {\"status\": 404, \"code\": \"not_found\"}}";
             case "/v1/unexplained-receipts" ->
                 "{\"kind\": \"unknown_key\", \"idempotency_key\": \"earlier\", \"receipt_id\": \"r2\", \"accepted\": true}";
             default -> "";

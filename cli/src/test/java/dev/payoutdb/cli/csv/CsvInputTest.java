@@ -23,6 +23,7 @@ class CsvInputTest {
                 "acme-1\nidempotency_key\nzenith-1\n",
                 "acme 1\nidempotency_key\nzenith 1\n",
                 "acme 1\nidempotency_key\n",
+                "Feb 2027:w1\nidempotency_key\nmarch:w1\n",
                 ",acme-1,\nresolve_as,idempotency_key,bank_confirmation\npaid,zenith-1,letter\n"
             })
     void refusesKeyAboveHeader(String text) {
@@ -31,7 +32,7 @@ class CsvInputTest {
 
     @Test
     void skipsTitlesAboveKeys() throws IOException {
-        assertThat(readKeys("sep=,\nPayouts to cancel\nDate:,2027-01-15\n\nidempotency_key,note\nacme-1,Left in May\n"))
+        assertThat(readKeys("sep=,\nPayouts to cancel at 10:30\nDate:,2027-01-15\n\nidempotency_key,note\nacme-1,Left in May\n"))
                 .containsExactly("acme-1");
     }
 

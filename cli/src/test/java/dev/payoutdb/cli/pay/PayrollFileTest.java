@@ -317,7 +317,9 @@ class PayrollFileTest {
                 "amount,|1840.50,|1,840.50|column 7, which has no header",
                 "amount,,note|1840.50,,|1840,50,|column 7, which has no header",
                 "amount,reference|1840.50,January|1,840.50|unquoted comma",
-                "amount,department|1840,Sales|1840,50|unquoted comma"
+                "amount,department|1840,Sales|1840,50|unquoted comma",
+                "amount,department|1,840.50|2,100.00|unquoted comma",
+                "amount,hours,note|940.50,40,|2,100.00,40|unquoted comma"
             })
     void refusesAmountThatCommaHasSplit(String headers, String firstCells, String secondCells, String expectedCause)
             throws IOException {
@@ -359,6 +361,7 @@ class PayrollFileTest {
         "USD,900 1500 184,5",
         "JPY,315000 280000 31,5",
         "USD,18,5",
+        "IDR,12.500.000 11.250.000,5",
         "USD,2150.75 1500 18.75,0",
         "USD,900 1500 1840,5",
         "JPY,315000 280000 125000,5",
@@ -462,6 +465,11 @@ class PayrollFileTest {
         "Amount (€),5",
         "Net EUR,5",
         "Amount ($),0",
+        "net_pay_eur,5",
+        "Net pay in euros,5",
+        "amountcents,5",
+        "Amount (p),5",
+        "Net pay for all jobs,0",
         "NET PAY USD,0"
     })
     void checksUnitInAmountHeader(String header, int expectedExitCode) throws IOException {
@@ -470,6 +478,18 @@ class PayrollFileTest {
                         "--pay-run=jan",
                         "--column=amount=" + header)
                 .expectExit(expectedExitCode);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0"})
+    void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
+        runDryRun(PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency), "--pay-run=jan")
+                .expectExit(expectedExitCode);
+    }
+
+    @Test
+    void refusesTotalBetweenItsRows() throws IOException {
+        assertRefusal(createAmountFile("USD", "10", "20", "61", "31") + "\n", "row 4 may be a total");
     }
 
     @Test

@@ -1,0 +1,57 @@
+package dev.payoutdb.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Answers each item of a bulk request with the JSON that {@code itemHandler} returns for the request's path and that item. */
+record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemHandler) {
+    static final String UNAVAILABLE = "{\"error\": {\"status\": 503, \"code\": \"shard_unavailable\", \"detail\": \"down\"}}";
+    static final String NOT_FOUND = "{\"error\": {\"status\": 404, \"code\": \"not_found\", \"detail\": \"absent\"}}";
+
+    /** Every other request is answered as for a manifest that has all keys. */
+    private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
+
+    CommandRun runCommand(String... arguments) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::sendReply);
+        server.start();
+        try {
+            return CommandRun.run(Stream.concat(
+                            Stream.of(arguments),
+                            Stream.of(
+                                    "--url=http://127.0.0.1:" + server.getAddress().getPort(),
+                                    "--token-file=" + Files.writeString(directory.resolve("token"), "secret")))
+                    .toArray(String[]::new));
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private void sendReply(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        String reply = path.startsWith("/v1/pay-runs/")
+                ? MANIFEST
+                : new ObjectMapper()
+                        .readTree(exchange.getRequestBody())
+                        .valueStream()
+                        .flatMap(JsonNode::valueStream)
+                        .map(item -> itemHandler.apply(path, item))
+                        .collect(Collectors.joining(",", "{\"results\": [", "]}"));
+        byte[] body = reply.getBytes(StandardCharsets.UTF_8);
+        try (exchange) {
+            exchange.getResponseHeaders().add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}
