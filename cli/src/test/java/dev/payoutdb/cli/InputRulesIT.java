@@ -274,10 +274,24 @@ class InputRulesIT extends AbstractCommandTest {
     private void checkAddedRowBesideReplacement() throws IOException {
         runCommand(0, "pay", writePayroll("first,c1,9.50,USD,011000015,123,Ann\n"), "--pay-run=december");
         client.openSession().cancelPayout("first", "test");
-        client.openSession().submitPayout(new PayoutRequest("second", "c1", 975, "USD", DESTINATION, null, null, "first"));
-        assertThat(runCommand(5, "pay", writePayroll("third,c1,9.75,USD,011000015,123,Ann\n"), "--pay-run=december", "--add-rows")
+        client.openSession()
+                .submitPayout(new PayoutRequest("second", "c1", 975, "USD", DESTINATION, null, null, "first"));
+        assertThat(runCommand(
+                                5,
+                                "pay",
+                                writePayroll("third,c1,9.75,USD,011000015,123,Ann\n"),
+                                "--pay-run=december",
+                                "--add-rows")
                         .errorOutput())
                 .contains("key second has paid");
+        assertThat(runCommand(
+                                4,
+                                "pay",
+                                writePayroll("first,c1,9.50,USD,011000015,123,Ann\n"),
+                                "--wait",
+                                "--wait-timeout=0")
+                        .output())
+                .contains("9.75");
     }
 
     private void checkFileInCapitals() throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.model.ManifestResult;
+import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.topology.ShardMap;
 import java.io.IOException;
@@ -23,6 +24,7 @@ class PayRunManifestIT extends AbstractCommandTest {
     void acceptsOnlyTheKeysOfARunsFirstFile() throws Exception {
         startCluster(createOptions().setShardCount(2), "east", "west");
         raceTwoSpellings();
+        raceTwoFilesOfAddedRows();
         resumeInterruptedRegistration();
         adoptRunWithoutManifest();
         refuseRewrittenKeysOfAFile();
@@ -38,6 +40,29 @@ class PayRunManifestIT extends AbstractCommandTest {
                             files.size(),
                             keys -> registerKeys(payRunId, keys).accepted()))
                     .containsExactlyInAnyOrder(true, false);
+        }
+    }
+
+    private void raceTwoFilesOfAddedRows() throws Exception {
+        String header = "account_id,amount,currency,routing_number,account_number,holder_name\n";
+        for (int round = 0; round < 5; round++) {
+            String payRunId = "added" + round;
+            Tasks.Task<String, Integer> payFile = format -> runCommand(
+                            "pay",
+                            Files.writeString(
+                                            Files.createTempFile(directory, "payroll", ".csv"),
+                                            header + String.join("", createKeys(format, 20)))
+                                    .toString(),
+                            "--pay-run=" + payRunId,
+                            "--add-rows")
+                    .exitCode();
+            assertThat(payFile.run("first%1$d,1.00,USD,011000015,777%1$d,Early\n"))
+                    .isZero();
+            String cells = ",9.50,USD,011000015,555%1$d,Late\n";
+            assertThat(Tasks.runAll(List.of("004%1$02d" + cells, "4%1$02d" + cells), 2, payFile))
+                    .containsExactlyInAnyOrder(0, 5);
+            PayRun run = client.openSession().openPayRun(payRunId).getSummary();
+            assertThat(List.of(run.payoutCount(), run.missingCount())).containsExactly(40L, 0L);
         }
     }
 

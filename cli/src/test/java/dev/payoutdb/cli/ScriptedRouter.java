@@ -16,20 +16,23 @@ import java.util.stream.Stream;
 
 /** Answers each item of a bulk request with the JSON that {@code itemHandler} returns for the request's path and that item. */
 record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemHandler) {
-    static final String UNAVAILABLE = "{\"error\": {\"status\": 503, \"code\": \"shard_unavailable\", \"detail\": \"down\"}}";
+    static final String UNAVAILABLE =
+            "{\"error\": {\"status\": 503, \"code\": \"shard_unavailable\", \"detail\": \"down\"}}";
     static final String NOT_FOUND = "{\"error\": {\"status\": 404, \"code\": \"not_found\", \"detail\": \"absent\"}}";
 
     /** Every other request is answered as for a manifest that has all keys. */
     private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
 
     CommandRun runCommand(String... arguments) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::sendReply);
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::sendReply);
         server.start();
         try {
             return CommandRun.run(Stream.concat(
                             Stream.of(arguments),
                             Stream.of(
-                                    "--url=http://127.0.0.1:" + server.getAddress().getPort(),
+                                    "--url=http://127.0.0.1:"
+                                            + server.getAddress().getPort(),
                                     "--token-file=" + Files.writeString(directory.resolve("token"), "secret")))
                     .toArray(String[]::new));
         } finally {
@@ -49,7 +52,8 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
                         .collect(Collectors.joining(",", "{\"results\": [", "]}"));
         byte[] body = reply.getBytes(StandardCharsets.UTF_8);
         try (exchange) {
-            exchange.getResponseHeaders().add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
+            exchange.getResponseHeaders()
+                    .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
         }

@@ -62,7 +62,8 @@ class UnansweredCheckTest {
             }
             return readItems.add(item.asText())
                     ? ScriptedRouter.UNAVAILABLE
-                    : PAYOUT.formatted("k1", "\"state\": \"cancelled\", \"cancellation\": {\"actor\": \"a\", \"reason\": \"r\"}");
+                    : PAYOUT.formatted(
+                            "k1", "\"state\": \"cancelled\", \"cancellation\": {\"actor\": \"a\", \"reason\": \"r\"}");
         });
 
         CommandRun run = router.runCommand("reissue", "--file=" + path, "--yes", "--retry-timeout=0");

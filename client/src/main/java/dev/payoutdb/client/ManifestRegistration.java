@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class ManifestRegistration {
     private final long keyCount;
     private boolean hasWritten;
 
+    /** The version that the caller has compared its rows with, which follows this file's reservation. Null accepts any. */
+    private @Nullable Long comparedVersion;
+
     ManifestRegistration(RequestExecutor executor, SessionTokens tokens, String path, Iterable<String> keys) {
         this.executor = executor;
         this.tokens = tokens;
@@ -57,6 +61,12 @@ final class ManifestRegistration {
         keyCount = count;
     }
 
+    /** Refuses the keys if another file has changed the manifest since {@code expectedVersion}. */
+    ManifestResult addKeys(long expectedVersion) {
+        comparedVersion = expectedVersion;
+        return registerKeys(true);
+    }
+
     ManifestResult registerKeys(boolean addKeys) {
         try {
             return executor.retryUntilPresent(
@@ -70,6 +80,9 @@ final class ManifestRegistration {
     /** Returns nothing if an unavailable shard or a concurrent file leaves the decision open. */
     private Optional<ManifestResult> tryRegistration(boolean addKeys) {
         Manifest manifest = readResource("/manifest", Manifest.class);
+        if (comparedVersion != null && manifest.version() != comparedVersion) {
+            return Optional.of(new ManifestResult(false, new BitSet()));
+        }
         ManifestKeySender lookup = sendKeys(ApiRequest.Kind.READ, "/manifest/key-lookups", index -> true);
         BitSet newIndexes = lookup.newIndexes;
         boolean areAllKeysKnown = newIndexes.isEmpty() && lookup.unavailableIndexes.isEmpty();
@@ -81,7 +94,7 @@ final class ManifestRegistration {
             if (!isAccepted.orElse(false)) {
                 return isAccepted.map(refusal -> new ManifestResult(false, newIndexes));
             }
-            if (!addKeySet(manifest.version())) {
+            if (!addKeySet(manifest.version(), digest, keyCount)) {
                 return Optional.empty();
             }
         }
@@ -100,12 +113,26 @@ final class ManifestRegistration {
     private Optional<ManifestResult> extendManifest(Manifest manifest, ManifestKeySender lookup) {
         return lookup.unavailableIndexes.isEmpty()
                         && checkEarlierFiles(manifest, keyCount - lookup.newIndexes.cardinality())
+                        && reserveManifest()
                         && sendKeys(ApiRequest.Kind.IDEMPOTENT_WRITE, "/manifest/keys", index -> true)
                                 .unavailableIndexes
                                 .isEmpty()
-                        && addKeySet(manifest.version())
+                        && addKeySet(comparedVersion == null ? manifest.version() : comparedVersion, digest, keyCount)
                 ? Optional.of(new ManifestResult(true, lookup.newIndexes))
                 : Optional.empty();
+    }
+
+    /** An empty key set decides between concurrent files before either records a key, which could never be removed. */
+    private boolean reserveManifest() {
+        if (comparedVersion == null) {
+            return true;
+        }
+        long version = comparedVersion;
+        boolean isReserved = addKeySet(version, UUID.randomUUID().toString(), 0);
+        if (isReserved) {
+            comparedVersion = version + 1;
+        }
+        return isReserved;
     }
 
     /**
@@ -173,8 +200,9 @@ final class ManifestRegistration {
     }
 
     /** Returns false if another file has taken the version. */
-    private boolean addKeySet(long expectedVersion) {
-        Map<String, Object> body = Map.of("expected_version", expectedVersion, "digest", digest, "key_count", keyCount);
+    private boolean addKeySet(long expectedVersion, String setDigest, long setKeyCount) {
+        Map<String, Object> body =
+                Map.of("expected_version", expectedVersion, "digest", setDigest, "key_count", setKeyCount);
         try {
             sendRequest(
                     new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path + "/manifest/key-sets", body),

@@ -1,9 +1,11 @@
 package dev.payoutdb.client;
 
 import dev.payoutdb.client.model.ManifestResult;
+import dev.payoutdb.client.model.ManifestStatus;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +32,24 @@ public final class PayRunClient {
         return new ManifestRegistration(executor, tokens, path, keys).registerKeys(addKeys);
     }
 
-    /** Returns how many files have added keys to the run's manifest. */
-    public int countKeySets() {
-        return executor.execute(
-                        new ApiRequest(ApiRequest.Kind.READ, path + "/manifest", null),
-                        tokens,
-                        ManifestRegistration.Manifest.class)
-                .keySets()
-                .size();
+    /**
+     * As {@link #registerKeys} with {@code addKeys}, for a caller that has compared its rows with the run. The result is not accepted if
+     * another file has changed the manifest since {@code expectedVersion}.
+     */
+    public ManifestResult addKeys(Iterable<String> keys, long expectedVersion) {
+        return new ManifestRegistration(executor, tokens, path, keys).addKeys(expectedVersion);
+    }
+
+    /** Returns the state of the run's manifest. */
+    public ManifestStatus getManifestStatus() {
+        ManifestRegistration.Manifest manifest = executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, path + "/manifest", null),
+                tokens,
+                ManifestRegistration.Manifest.class);
+        List<ManifestRegistration.KeySet> keySets = manifest.keySets();
+        return new ManifestStatus(
+                manifest.version(),
+                !keySets.isEmpty() && keySets.get(keySets.size() - 1).keyCount() == 0);
     }
 
     /** Returns the run's current sums. It fails with {@code not_found} for an unknown run, and if a shard is unavailable. */

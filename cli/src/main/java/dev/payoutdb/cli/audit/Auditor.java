@@ -93,9 +93,11 @@ final class Auditor {
         return report.build();
     }
 
-    private Collection<KeyRecords> joinRecords(List<AuditRecord> records, long deadlineNanos) throws InterruptedException {
+    private Collection<KeyRecords> joinRecords(List<AuditRecord> records, long deadlineNanos)
+            throws InterruptedException {
         Map<String, KeyRecords> keys = HashMap.newHashMap(records.size());
-        records.forEach(record -> keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
+        records.forEach(
+                record -> keys.computeIfAbsent(record.key(), KeyRecords::new).add(record));
         if (!sources.scansWholeLog()) {
             // A second arrival or a return may be in another part of the log.
             lookUpReceipts(keys, splitKeys(keys.values(), key -> key.hasValidRecord() && !key.key.isEmpty()));

@@ -24,6 +24,7 @@ final class KeyRecords {
     AuditRecord replacement;
 
     private boolean hasSeveralPayouts;
+    private final List<String> returnIds = new ArrayList<>(0);
     private final List<AuditRecord> invalidReceipts = new ArrayList<>(0);
 
     KeyRecords(String key) {
@@ -35,6 +36,9 @@ final class KeyRecords {
             invalidReceipts.add(record);
         } else if (record.isReceipt() && record.isReturn()) {
             bankReturn = bankReturn == null ? record : bankReturn;
+            if (!returnIds.contains(record.receiptId())) {
+                returnIds.add(record.receiptId());
+            }
         } else if (record.isReceipt()) {
             receipts.add(record);
         } else {
@@ -107,6 +111,15 @@ final class KeyRecords {
                                     .limit(10)
                                     .map(KeyRecords::describeReceipt)
                                     .collect(Collectors.joining("; "))));
+        }
+        if (returnIds.size() > Math.max(1, arrivalCount) && !key.isEmpty()) {
+            findings.add(new Finding(
+                    Finding.Kind.DIFFERING_RECORD,
+                    key,
+                    "the log has %d returns, more than its payments, and the sums have only the first: %s"
+                            .formatted(
+                                    returnIds.size(),
+                                    returnIds.stream().limit(10).toList())));
         }
         if (payout == null) {
             if (!receipts.isEmpty()) {

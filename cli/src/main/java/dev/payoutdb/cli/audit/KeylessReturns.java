@@ -3,15 +3,15 @@ package dev.payoutdb.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
 import dev.payoutdb.client.ProviderClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** The returns that name only the returned receipt, and that neither a join nor a lookup by key can find. It is thread-safe. */
 final class KeylessReturns {

@@ -242,7 +242,8 @@ public final class CsvInput implements Closeable {
         if (requiredColumns.size() == 1) {
             // A key is all that a row of such a file needs.
             String key = row.getCell(requiredColumns.getFirst());
-            mayBeData |= !key.isEmpty() && (!hasSpacedKey(row) || DERIVED_KEY.matcher(key).matches());
+            mayBeData |= !key.isEmpty()
+                    && (!hasSpacedKey(row) || DERIVED_KEY.matcher(key).matches());
             if (spacedTitleRowNumber == 0 && hasSpacedKey(row)) {
                 spacedTitleRowNumber = row.number();
             }

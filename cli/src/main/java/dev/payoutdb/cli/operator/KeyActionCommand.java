@@ -245,7 +245,8 @@ abstract class KeyActionCommand extends OperatorCommand {
         for (List<KeyFile.Row> round = selectedKeys.readNext(roundSize);
                 !round.isEmpty();
                 round = selectedKeys.readNext(roundSize)) {
-            Iterator<String> roundKeys = Lists.transform(round, KeyFile.Row::idempotencyKey).iterator();
+            Iterator<String> roundKeys =
+                    Lists.transform(round, KeyFile.Row::idempotencyKey).iterator();
             for (Result result : Iterables.concat(Tasks.runAll(
                     Lists.partition(round, BATCH_SIZE),
                     CONCURRENT_BATCH_COUNT,
@@ -286,12 +287,16 @@ abstract class KeyActionCommand extends OperatorCommand {
                     ? findStaleRowRefusal(payout)
                     : Optional.empty();
             if (refusal.isPresent()) {
-                results.set(index, new Result(null, new Problem(409, "precondition_failed", refusal.get(), null, null, null)));
+                results.set(
+                        index,
+                        new Result(null, new Problem(409, "precondition_failed", refusal.get(), null, null, null)));
             } else if (payout != null) {
                 unchangedIndexes.add(index);
             }
         }
-        Iterator<Result> actionResults = performAction(client, unchangedIndexes.stream().map(rowKeys::get).toList()).iterator();
+        Iterator<Result> actionResults = performAction(
+                        client, unchangedIndexes.stream().map(rowKeys::get).toList())
+                .iterator();
         unchangedIndexes.forEach(index -> results.set(index, actionResults.next()));
         return results;
     }

@@ -2,9 +2,13 @@ package dev.payoutdb.cli.pay;
 
 import com.google.common.collect.Iterators;
 import dev.payoutdb.cli.support.PayoutLookup;
+import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.ManifestStatus;
+import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +23,35 @@ import org.jspecify.annotations.Nullable;
 final class AddedKeys {
     private static final int LOOKUP_BATCH_SIZE = 5_000;
 
+    /** After this long without progress, the run's missing rows count as rejected or abandoned. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
     private AddedKeys() {}
+
+    /** Waits while another file's rows are being submitted, because only stored rows can be compared. Returns the manifest's version. */
+    static long awaitOtherFiles(PayRunClient payRun) throws InterruptedException {
+        List<Long> lastCounts = List.of();
+        long lastProgressAtNanos = 0;
+        while (true) {
+            ManifestStatus manifest = payRun.getManifestStatus();
+            if (manifest.version() == 0) {
+                return 0;
+            }
+            PayRun run = payRun.getSummary();
+            List<Long> counts = List.of(manifest.version(), run.missingCount());
+            if (!counts.equals(lastCounts)) {
+                lastCounts = counts;
+                lastProgressAtNanos = System.nanoTime();
+            }
+            if ((run.missingCount() == 0 && !manifest.isReserved())
+                    || System.nanoTime() - lastProgressAtNanos >= IDLE_TIMEOUT.toNanos()) {
+                return manifest.version();
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
 
     /** Returns the keys to record, and adds each row whose key belongs to another wage to {@code problems}. It needs every shard. */
     static Iterable<String> selectKeys(PayoutdbClient client, String payRun, Payroll payroll, RowProblems problems) {

@@ -62,7 +62,13 @@ final class AddedRows implements Closeable {
             @Nullable Destination destination) {}
 
     private record Entry(
-            Criterion criterion, String signature, Source source, long rowNumber, String key, String replacedKey, String accountId) {}
+            Criterion criterion,
+            String signature,
+            Source source,
+            long rowNumber,
+            String key,
+            String replacedKey,
+            String accountId) {}
 
     private final PayoutdbClient client;
     private final String payRun;
@@ -164,7 +170,15 @@ final class AddedRows implements Closeable {
             if (!fields.isEmpty()) {
                 String signature = criterion.name() + fields;
                 entries.append(
-                        signature, new Entry(criterion, signature, source, rowNumber, wage.key(), wage.replacedKey(), wage.accountId()));
+                        signature,
+                        new Entry(
+                                criterion,
+                                signature,
+                                source,
+                                rowNumber,
+                                wage.key(),
+                                wage.replacedKey(),
+                                wage.accountId()));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import java.text.DecimalFormatSymbols;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -9,11 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.text.DecimalFormatSymbols;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The unit that the header of the amount column states, which must be the major unit of each row's currency. */
 final class AmountHeader {
@@ -44,7 +44,9 @@ final class AmountHeader {
         List<String> words = List.of(text.split("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])", -1));
         symbols = Stream.concat(
                         CURRENCY_SYMBOL.matcher(text).results().map(MatchResult::group),
-                        words.stream().map(word -> SYMBOLS_BY_NAME.get(word.toLowerCase(Locale.ROOT))).filter(Objects::nonNull))
+                        words.stream()
+                                .map(word -> SYMBOLS_BY_NAME.get(word.toLowerCase(Locale.ROOT)))
+                                .filter(Objects::nonNull))
                 .toList();
         currencies = Currency.getAvailableCurrencies().stream()
                 .filter(currency -> words.stream().anyMatch(word -> isCodeOf(currency, word)))
@@ -72,7 +74,10 @@ final class AmountHeader {
     void checkCurrency(Currency currency) throws InvalidRowException {
         if ((!currencies.isEmpty() && !currencies.contains(currency))
                 || (!symbols.isEmpty()
-                        && symbols.stream().noneMatch(symbolsByCurrency.computeIfAbsent(currency, AmountHeader::findSymbols)::contains))) {
+                        && symbols.stream()
+                                .noneMatch(
+                                        symbolsByCurrency.computeIfAbsent(currency, AmountHeader::findSymbols)
+                                                ::contains))) {
             throw new InvalidRowException(
                     "currency is %s, but the amount's header \"%s\" names another currency".formatted(currency, text));
         }

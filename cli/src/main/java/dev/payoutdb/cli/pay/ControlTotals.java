@@ -132,7 +132,9 @@ final class ControlTotals {
 
     /** Counts digits instead of looking for the decimal separator, which a group separator may resemble. */
     private static boolean hasAllDecimals(String cell, long amountMinor) {
-        return CharMatcher.is('0').trimLeadingFrom(CharMatcher.inRange('0', '9').retainFrom(cell)).length()
+        return CharMatcher.is('0')
+                        .trimLeadingFrom(CharMatcher.inRange('0', '9').retainFrom(cell))
+                        .length()
                 >= Long.toString(amountMinor).length();
     }
 
@@ -173,8 +175,7 @@ final class ControlTotals {
         if (isLargestRowSum || rows.sumRowNumber > 0) {
             throw input.createError(
                     "row %d may be a total: its amount is the sum of other %s payouts. Delete the row, or if it is a wage, pass --expect-count or --expect-total. Nothing was sent."
-                            .formatted(
-                                    isLargestRowSum ? rows.largestRowNumber : rows.sumRowNumber, currency));
+                            .formatted(isLargestRowSum ? rows.largestRowNumber : rows.sumRowNumber, currency));
         }
     }
 

@@ -349,8 +349,11 @@ final class EarlierPayments {
         List<String> accountIds = new ArrayList<>();
         for (PayrollRow row : rows) {
             String accountId = row.request().accountId();
-            if (!allowsSimilarKeys && isSampled(row) && requireNonNull(histories.get(accountId)).isEmpty()) {
-                for (String spelling : List.of(accountId.toLowerCase(Locale.ROOT), accountId.toUpperCase(Locale.ROOT))) {
+            if (!allowsSimilarKeys
+                    && isSampled(row)
+                    && requireNonNull(histories.get(accountId)).isEmpty()) {
+                for (String spelling :
+                        List.of(accountId.toLowerCase(Locale.ROOT), accountId.toUpperCase(Locale.ROOT))) {
                     if (!spelling.equals(accountId)) {
                         rowsByIndex.add(row);
                         accountIds.add(spelling);
@@ -388,14 +391,14 @@ final class EarlierPayments {
                 .toList();
     }
 
-    private void compareCandidates(
-            PayoutdbClient client, List<Candidate> candidates, Map<Long, Problem> errors) {
+    private void compareCandidates(PayoutdbClient client, List<Candidate> candidates, Map<Long, Problem> errors) {
         List<Result> results = PayoutLookup.lookUpPayouts(
                 client, candidates.stream().map(Candidate::key).toList());
         for (int index = 0; index < results.size(); index++) {
             Candidate candidate = candidates.get(index);
             Payout payout = results.get(index).payout();
-            Problem refusal = payout != null && mayPayWorker(payout) ? candidate.refusal().apply(payout) : null;
+            Problem refusal =
+                    payout != null && mayPayWorker(payout) ? candidate.refusal().apply(payout) : null;
             if (refusal != null) {
                 errors.put(candidate.row().rowNumber(), refusal);
                 hasRefusedRow = true;
@@ -427,7 +430,9 @@ final class EarlierPayments {
 
     private static boolean hasSameHolder(PayoutRequest request, Payout payout) {
         return payout.destination() != null
-                && payout.destination().holderName().equalsIgnoreCase(request.destination().holderName());
+                && payout.destination()
+                        .holderName()
+                        .equalsIgnoreCase(request.destination().holderName());
     }
 
     private static Problem createRepetitionRefusal(PayrollRow row, Payout payout) {

@@ -150,7 +150,11 @@ final class IdentifierSpelling {
     private static String transliterate(String text) {
         return CharMatcher.ascii().matchesAllOf(text)
                 ? text
-                : text.toLowerCase(Locale.ROOT).replace("ä", "ae").replace("ö", "oe").replace("ü", "ue").replace("ß", "ss");
+                : text.toLowerCase(Locale.ROOT)
+                        .replace("ä", "ae")
+                        .replace("ö", "oe")
+                        .replace("ü", "ue")
+                        .replace("ß", "ss");
     }
 
     /** A spreadsheet completes a date with the first day of the month or with the current year. */

@@ -67,16 +67,18 @@ final class InstructionColumn {
             "((ok to |ready to |should |to )?(pay|payable|process|included?|send|release)|to be (paid|processed|sent|released|included))"
                     + "( (in|this|the|for|current|pay|payroll|payment|run|batch|file|month|week|period|cycle|employee|worker|row|now|today))*");
 
-    private static final Predicate<String> COUNT_WORD = compileWords("(?!this\\b|status\\b|yes\\b|is\\b)\\w+s|count|number");
+    private static final Predicate<String> COUNT_WORD =
+            compileWords("(?!this\\b|status\\b|yes\\b|is\\b)\\w+s|count|number");
     private static final Predicate<String> REVIEW_WORD = compileWords("review|verification|validation|audit");
 
     private static final Predicate<String> STOP_PHRASE_VALUE = compilePredicate(
             ".*\\b((do[-_ ]not|don.?t|not to be)[-_ ](pay|paid|send|sent|process|release)|on[-_ ]?hold|(hold|stop(ped)?) (the |this )?pay\\w*|please hold"
                     + "|(pay|payment|payroll) (hold|held|stopped|cancel(l?ed))|already paid|(pending|awaiting|needs) approval|not (yet )?approved)\\b.*");
     private static final Predicate<String> STOP_VALUE = compilePredicate(
-            "\\W*((direct |ach )?(debit|revers(al|ed?))|dbit|claw ?back|charge ?back|withdrawal|prenote|void(ed)?|cancel(l?ed)?|(on[-_ ]?)?hold|held"
-                    + "|stop(ped)?|skip(ped)?|excluded?|rejected|blocked|suspended|frozen|unapproved)(\\W*|\\s*[-:;,(].*)"
-                    + "|(hold|skip)\\b.*").or(STOP_PHRASE_VALUE);
+                    "\\W*((direct |ach )?(debit|revers(al|ed?))|dbit|claw ?back|charge ?back|withdrawal|prenote|void(ed)?|cancel(l?ed)?|(on[-_ ]?)?hold|held"
+                            + "|stop(ped)?|skip(ped)?|excluded?|rejected|blocked|suspended|frozen|unapproved)(\\W*|\\s*[-:;,(].*)"
+                            + "|(hold|skip)\\b.*")
+            .or(STOP_PHRASE_VALUE);
     private static final Predicate<String> STOP_TYPE_VALUE = STOP_VALUE.or(
             compileWords(
                     "debit(?! card)|dbit|revers(al|ed?)|claw ?back|charge ?back|withdrawal|pre ?note|void(ed)?|cancel(l?ed)?|hold|held|stop(ped)?|skip(ped)?|rejected|blocked|suspended|frozen"));
@@ -88,10 +90,12 @@ final class InstructionColumn {
             compilePredicate("|c|cr|crdt|credit|\\+|out(bound|going)?|push");
     private static final Predicate<String> FALSE_VALUE =
             compilePredicate("|-|n|no|f|false|none|n/a|no hold|not on hold|released|0+([.,]0+)?");
-    private static final Predicate<String> TRUE_VALUE = STOP_VALUE.or(compilePredicate("y|yes|t|true|x|on|[✓✔☑✅]\\uFE0F?"));
+    private static final Predicate<String> TRUE_VALUE =
+            STOP_VALUE.or(compilePredicate("y|yes|t|true|x|on|[✓✔☑✅]\\uFE0F?"));
     private static final Predicate<String> NEGATIVE_VALUE =
             STOP_VALUE.or(compilePredicate("n|no|false|denied|declined|tb[acd]|pending.*|awaiting.*"));
-    private static final Predicate<String> MISSING_APPROVAL_VALUE = NEGATIVE_VALUE.or(compilePredicate("|-|0|none|n/a"));
+    private static final Predicate<String> MISSING_APPROVAL_VALUE =
+            NEGATIVE_VALUE.or(compilePredicate("|-|0|none|n/a"));
     private static final Predicate<String> RELEASE_VALUE = compilePredicate(
             "y|yes|t|true|x|ok|pay|approved|authori[sz]ed|released?|ready( to pay)?|active|new|valid|confirmed|final|\\D?[1-9][\\d.,]*");
 

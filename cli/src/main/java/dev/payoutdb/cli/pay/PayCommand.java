@@ -149,7 +149,7 @@ public final class PayCommand extends ClientCommand {
         try (PayoutdbClient client =
                 clientOptions == null ? null : new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO))) {
             if (client != null && options.payRun != null && problems.getCount() == 0) {
-                receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::countKeySets);
+                receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::getManifestStatus);
             }
             payroll.getEarlierPayments().checkFile(client, payroll, problems);
         }
@@ -272,25 +272,20 @@ public final class PayCommand extends ClientCommand {
 
     /** Commits the file's keys to the run's manifest, or adds the rows that the run cannot take to {@code problems}. */
     private void registerKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
-            throws IOException {
+            throws IOException, InterruptedException {
         PayRunClient payRun = client.openSession().openPayRun(payRunId);
         Iterable<String> keys = () ->
                 payroll.streamRows().map(row -> row.request().idempotencyKey()).iterator();
         ManifestResult result = payRun.registerKeys(keys, false);
-        if (result.accepted() || addsRows) {
+        if (result.accepted()) {
             // A later file may have paid a row that this file registered and has not sent yet.
-            if (!result.accepted() || payRun.countKeySets() > 1) {
-                try (AddedRows addedRows = new AddedRows(client, payRunId, payroll.getRowCount())) {
-                    addedRows.checkRows(payroll, problems);
-                }
+            if (payRun.getManifestStatus().version() > 1) {
+                compareWithRun(client, payRunId, payroll, problems);
             }
-            if (!result.accepted() && problems.getCount() == 0) {
-                Iterable<String> addedKeys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
-                checkState(
-                        problems.getCount() > 0
-                                || payRun.registerKeys(addedKeys, true).accepted(),
-                        "The manifest refused keys despite addKeys");
-            }
+            return;
+        }
+        if (addsRows) {
+            addKeys(client, payRunId, payroll, problems);
             return;
         }
         Iterator<PayrollRow> rows = payroll.streamRows().iterator();
@@ -307,6 +302,27 @@ public final class PayCommand extends ClientCommand {
             }
         }
         checkState(problems.getCount() > 0, "The manifest refused the file without naming a row");
+    }
+
+    /** Compares the rows again whenever another file has added its keys in the meantime. */
+    private static void addKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
+            throws IOException, InterruptedException {
+        PayRunClient payRun = client.openSession().openPayRun(payRunId);
+        while (true) {
+            long version = AddedKeys.awaitOtherFiles(payRun);
+            compareWithRun(client, payRunId, payroll, problems);
+            Iterable<String> keys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
+            if (problems.getCount() > 0 || payRun.addKeys(keys, version).accepted()) {
+                return;
+            }
+        }
+    }
+
+    private static void compareWithRun(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
+            throws IOException {
+        try (AddedRows addedRows = new AddedRows(client, payRunId, payroll.getRowCount())) {
+            addedRows.checkRows(payroll, problems);
+        }
     }
 
     private int awaitSettlement(Payroll payroll, RowProblems problems, RowResults results, ClientOptions clientOptions)

@@ -89,8 +89,8 @@ final class SettlementWaiter {
         String result = payout == null ? "lost" : payout.state().toString();
         sumsByResult
                 .computeIfAbsent(result, _ -> new TreeMap<>())
-                .computeIfAbsent(open.row().request().currency(), _ -> new Sum())
-                .add(open.row().request().amountMinor());
+                .computeIfAbsent(payout == null ? open.row().request().currency() : payout.currency(), _ -> new Sum())
+                .add(payout == null ? open.row().request().amountMinor() : payout.amountMinor());
         if (payout == null || payout.state() != PayoutState.PAID || payout.conflict()) {
             problems.add(new RowProblems.RowProblem(open.row().rowNumber(), open.key(), result, describeCause(payout)));
         }

@@ -12,7 +12,8 @@ final class SplitAmounts {
     private static final Pattern SPLIT_AMOUNT =
             Pattern.compile("\\D{0,4}([1-9]\\d{0,2},\\d{3}(\\.\\d+)?|[\\d. ]+,\\d\\d?)( ?[\\p{Sc}A-Z]{1,3})?");
     /** Two whole cells seldom have this form, because the first would be a wage of under 100. */
-    private static final Pattern SPLIT_THOUSANDS = Pattern.compile("\\D{0,4}[1-9]\\d?,\\d{3}(\\.\\d+)?( ?[\\p{Sc}A-Z]{1,3})?");
+    private static final Pattern SPLIT_THOUSANDS =
+            Pattern.compile("\\D{0,4}[1-9]\\d?,\\d{3}(\\.\\d+)?( ?[\\p{Sc}A-Z]{1,3})?");
 
     private static final Pattern SHORT_NUMBER = Pattern.compile("\\D?(\\d{1,4}|[\\d,. ]*[.,]\\d+)\\D?");
     private static final Pattern DECIMAL_AMOUNT = Pattern.compile(".*\\.\\d\\d?");

@@ -123,13 +123,24 @@ class InvalidReceiptTest {
     }
 
     @Test
+    void findsSecondReturnOfOnePayment() throws IOException {
+        String bankReturn =
+                VALID.replace("r1", "r2").replace("\"paid\"", "\"returned\", \"returned_receipt_id\": \"r1\"");
+
+        assertThat(runAudit(List.of(VALID, bankReturn, bankReturn.replace("r2", "r3")))
+                        .findValuesAsText("detail"))
+                .anyMatch(detail -> detail.contains("2 returns"));
+    }
+
+    @Test
     void findsKeylessReturnWhoseReceiptIsOutsideTheAudit() throws IOException {
         String bankReturn = "{\"receipt_id\": \"r3\", \"result\": \"returned\", \"returned_receipt_id\": \"r2\"}";
         String later = OTHER.replace("}", ", \"received_at\": \"2027-02-01T00:00:00Z\"}");
 
         assertThat(runAudit(List.of(VALID, bankReturn)).findValuesAsText("kind"))
                 .containsExactly("receipt_without_payout");
-        assertThat(runAudit(List.of(VALID, later, bankReturn), 4, "--before=2027-01-01").findValuesAsText("idempotency_key"))
+        assertThat(runAudit(List.of(VALID, later, bankReturn), 4, "--before=2027-01-01")
+                        .findValuesAsText("idempotency_key"))
                 .containsExactly("b");
         runAudit(List.of(VALID, OTHER.replace("\"b\"", "\"earlier\""), bankReturn), 0);
     }
@@ -193,7 +204,8 @@ class InvalidReceiptTest {
         String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
         boolean isFirstPage = !request.contains("cursor");
         List<String> matches = log.stream()
-                .filter(receipt -> Stream.of("\"a\"", "\"b\"").anyMatch(key -> request.contains(key) && receipt.contains(key)))
+                .filter(receipt ->
+                        Stream.of("\"a\"", "\"b\"").anyMatch(key -> request.contains(key) && receipt.contains(key)))
                 .toList();
         String query = String.valueOf(exchange.getRequestURI().getQuery());
         // A log whose first receipt has a time gives that receipt a page of its own.
@@ -214,7 +226,10 @@ class InvalidReceiptTest {
                         isFirstPage
                                 ? matches.stream().limit(1).toList()
                                 : matches.stream().skip(1).toList());
-            case "/v1/payout-lookups" -> request.contains("\"a\"") ? "{\"payout\": {" + FIELDS + ", \"state\": \"paid\"}}" : "{\"error\": {\"status\": 404, \"code\": \"not_found\"}}";
+            case "/v1/payout-lookups" ->
+                request.contains("\"a\"")
+                        ? "{\"payout\": {" + FIELDS + ", \"state\": \"paid\"}}"
+                        : "{\"error\": {\"status\": 404, \"code\": \"not_found\"}}";
             case "/v1/unexplained-receipts" ->
                 "{\"kind\": \"unknown_key\", \"idempotency_key\": \"earlier\", \"receipt_id\": \"r2\", \"accepted\": true}";
             default -> "";

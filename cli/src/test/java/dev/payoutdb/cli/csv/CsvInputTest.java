@@ -32,7 +32,9 @@ class CsvInputTest {
 
     @Test
     void skipsTitlesAboveKeys() throws IOException {
-        assertThat(readKeys("sep=,\nPayouts to cancel at 10:30\nDate:,2027-01-15\n\nidempotency_key,note\nacme-1,Left in May\n"))
+        assertThat(
+                        readKeys(
+                                "sep=,\nPayouts to cancel at 10:30\nDate:,2027-01-15\n\nidempotency_key,note\nacme-1,Left in May\n"))
                 .containsExactly("acme-1");
     }
 

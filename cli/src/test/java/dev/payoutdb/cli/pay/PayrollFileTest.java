@@ -483,7 +483,9 @@ class PayrollFileTest {
     @ParameterizedTest
     @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0"})
     void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
-        runDryRun(PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency), "--pay-run=jan")
+        runDryRun(
+                        PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),
+                        "--pay-run=jan")
                 .expectExit(expectedExitCode);
     }
 

@@ -47,7 +47,7 @@ public final class DestinationRules {
 
     private static final List<Defect> DEFECTS = List.of(
             new Defect(
-                    ".*[*\u2022\u2026].*|(x[- ]?){2,}[-\\d ]*|\\.{2,}.*|[-\\d ]+x{3,}[-x\\d ]*|[-x][- ]?\\d{4}",
+                    ".*[*\u2022\u2026].*|(x[-./ ]?){2,}[-\\d ]*|ending[-_](in[-_])?\\d+|\\.{2,}.*|[-\\d ]+x{3,}[-x\\d ]*|[-x][- ]?\\d{4}",
                     "is masked, as in an export. Use the whole number, or reissue the stored payout."),
             new Defect(
                     "#?n[/.]?a\\.?|null|nil|none|nan|tb[acd]|unknown|undefined|missing|pending|[-./_ ]+",

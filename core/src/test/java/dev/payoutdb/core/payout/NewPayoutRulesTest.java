@@ -50,6 +50,8 @@ class NewPayoutRulesTest {
                 "USD|021000021|****8374|masked",
                 "USD|021000021|XXXX-XXXX-8374|masked",
                 "USD|021000021|...8374|masked",
+                "USD|021000021|XXXX/8374|masked",
+                "USD|021000021|ending-8374|masked",
                 "USD|021000022|4401928374|check digit",
                 "USD|0210-0002-2|4401928374|check digit",
                 "USD|21000021|4401928374|9 digits",
