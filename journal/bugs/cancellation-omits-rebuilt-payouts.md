@@ -17,6 +17,6 @@ on which cursors and time ranges rely, so late members have an index of their ow
 
 **Cost.** The first replay of such a payout commits a record. On a cluster that was ever upgraded from 0.3.0, restored or forced, a cancellation reads the run's derived keys once more.
 
-Nothing can find a lost run's own keys if its manifest is lost too. So a run without a manifest also has `may_omit_payouts` if it has no payout, or until the lost orders are declared repeated.
+Nothing can find a lost run's own keys if its manifest is lost too. So a run without a manifest also has `may_omit_payouts` if it has no payout, or [may be partly lost](partly-lost-run-not-flagged.md).
 
 **Test.** `CancellationTest.countsTheRebuiltPayoutsOfACancelledRun`.

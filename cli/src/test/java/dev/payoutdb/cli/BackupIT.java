@@ -9,6 +9,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.ApiJson;
 import dev.payoutdb.client.model.GapLedger;
+import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class BackupIT extends AbstractCommandTest {
     private static final int PAYROLL_SIZE = 200;
     private static final String LOST_RUN = "lost-run";
+    private static final String PARTLY_LOST_RUN = "partly-lost-run";
     private static final PayoutRequest FOREIGN_PAYOUT = new PayoutRequest("foreign", "w1", 100, "USD", DESTINATION);
 
     private final AtomicInteger payrollCount = new AtomicInteger();
@@ -47,12 +49,14 @@ class BackupIT extends AbstractCommandTest {
         checkDamagedBackupIsRefused(backup);
         restoreAndSignOff(backup);
         IntStream.range(0, payrollCount.get()).parallel().forEach(this::submitPayroll);
+        assertThat(readPartlyLostRun().fullyPaid()).isFalse();
         repeatLostCancellationAndResume();
+        checkPartlyLostRunIsFlaggedUntilItsFileIsPaid();
 
         assertThat(client.openSession().submitPayout(FOREIGN_PAYOUT).state()).isEqualTo(PayoutState.PAID);
         runCommand(0, "audit");
         JsonNode statistics = cluster.createProviderApi().get("/v1/stats").requireSuccess();
-        assertThat(statistics.get("receipt_count").asInt()).isEqualTo(payrollCount.get() * PAYROLL_SIZE + 1);
+        assertThat(statistics.get("receipt_count").asInt()).isEqualTo(payrollCount.get() * PAYROLL_SIZE + 3);
         assertThat(statistics.get("duplicate_count").asInt()).isZero();
     }
 
@@ -67,6 +71,34 @@ class BackupIT extends AbstractCommandTest {
                         .submitPayout(new PayoutRequest("late", "w1", 100, "USD", DESTINATION).withPayRunId(LOST_RUN))
                         .state())
                 .isEqualTo(PayoutState.CANCELLED);
+    }
+
+    private void payIntoPartlyLostRun(String key) {
+        client.openSession()
+                .submitPayout(new PayoutRequest(key, key, 100, "USD", DESTINATION).withPayRunId(PARTLY_LOST_RUN));
+        await().atMost(TIMEOUT).until(() -> readPartlyLostRun().fullyPaid());
+    }
+
+    private PayRun readPartlyLostRun() {
+        return client.openSession().openPayRun(PARTLY_LOST_RUN).getSummary();
+    }
+
+    private void checkPartlyLostRunIsFlaggedUntilItsFileIsPaid() throws IOException {
+        assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
+        assertThat(readPartlyLostRun().mayOmitPayouts()).isTrue();
+
+        String row = "%1$s,%1$s,1.00,USD,"
+                + String.join(",", DESTINATION.routingNumber(), DESTINATION.accountNumber(), DESTINATION.holderName());
+        Path file = Files.write(
+                directory.resolve("partly-lost.csv"),
+                List.of(
+                        "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name",
+                        row.formatted("before"),
+                        row.formatted("after")));
+        runCommand(0, "pay", file.toString(), "--pay-run", PARTLY_LOST_RUN);
+
+        assertThat(readPartlyLostRun().payoutCount()).isEqualTo(2);
+        assertThat(readPartlyLostRun().mayOmitPayouts()).isFalse();
     }
 
     private void submitPayroll(int payrollIndex) {
@@ -88,10 +120,12 @@ class BackupIT extends AbstractCommandTest {
                 Thread::startVirtualThread);
         try {
             acceptForeignReceipt();
+            payIntoPartlyLostRun("before");
             awaitFurtherPayrolls();
             runCommand(0, "backup", "create", backup.toString());
             runCommand(ExitCodes.REFUSED, "backup", "create", backup.toString());
             runCommand(ExitCodes.REFUSED, "restore", backup.toString());
+            payIntoPartlyLostRun("after");
             awaitFurtherPayrolls();
             // These payrolls are acknowledged, and never reach the bank.
             runCommand(0, "outbox", "pause", "--all", "--reason", "keep unsent");
@@ -159,7 +193,9 @@ class BackupIT extends AbstractCommandTest {
                 .toList();
         for (String id : ledgerIds) {
             runCommand(ExitCodes.REFUSED, "ledger", "sign-off", id, "--reason", "too early");
-            runCommand(0, "ledger", "confirm-fence", id, "--reason", "all gateways are destroyed", "--yes");
+            assertThat(runCommand(0, "ledger", "confirm-fence", id, "--reason", "all gateways are destroyed", "--yes")
+                            .errorOutput())
+                    .contains("went to no bank but " + cluster.getClusterFile().providerUrl());
         }
         for (String id : ledgerIds) {
             await().atMost(TIMEOUT)

@@ -98,12 +98,24 @@ final class ManifestRegistration {
                 return Optional.empty();
             }
         }
+        if (areAllKeysKnown && restoresLostManifest(manifest) && !addKeySet(manifest.version())) {
+            return Optional.empty();
+        }
         // The digest also covers a key whose shard is unavailable now.
         sendKeys(
                 ApiRequest.Kind.IDEMPOTENT_WRITE,
                 "/manifest/keys",
                 index -> newIndexes.get(index) || (!areAllKeysKnown && !lookup.unavailableIndexes.get(index)));
         return Optional.of(new ManifestResult(true, newIndexes));
+    }
+
+    /** Returns whether a repeated file is large enough to be the run's lost manifest, whose size shows missing payouts. */
+    private boolean restoresLostManifest(Manifest manifest) {
+        if (manifest.version() > 0 || !manifest.mayBeLost() || keyCount == 0) {
+            return false;
+        }
+        DerivedKeys derived = readResource("/derived-key-count", DerivedKeys.class);
+        return derived.unavailableShards().isEmpty() && keyCount >= derived.keyCount() && keyCount >= countLines();
     }
 
     /**

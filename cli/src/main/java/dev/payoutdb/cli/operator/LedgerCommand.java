@@ -434,6 +434,11 @@ public final class LedgerCommand {
                 throws IOException, InterruptedException {
             terminal.printNote(
                     "You state that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request of theirs.");
+            ledgers.stream()
+                    .flatMap(ledger -> ledger.signOffBlockers().stream())
+                    .filter(blocker -> blocker.contains("provider.retired"))
+                    .distinct()
+                    .forEach(terminal::printNote);
             terminal.confirm(confirmation.isConfirmed, "A false statement can cause a double payment.", "yes");
             return BulkAction.run(
                     terminal,

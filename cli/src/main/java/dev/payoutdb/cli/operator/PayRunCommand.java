@@ -76,6 +76,10 @@ public final class PayRunCommand {
         printCount(terminal, "Cancelled on request or written off", run.withdrawnCount());
         printCount(terminal, "With an open conflict", run.conflictCount());
         printCount(terminal, "Rows of its file that have no payout in this run", run.missingCount());
+        if (run.mayOmitPayouts()) {
+            terminal.printLine(
+                    "These totals may omit rows, because of a restore, a forced failover or an upgrade. Pay the run's whole file again under this ID.");
+        }
         if (!run.owed().isEmpty()) {
             terminal.printLine("Still owed (see payoutdb pay-run list --owed):");
             terminal.printTable(createTotalsTable(run.owed()));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import dev.payoutdb.testbed.cluster.CompatibilityArchiveWriter.Expectations;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
@@ -17,9 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,17 +34,7 @@ class CompatibilityIT extends AbstractClusterTest {
     @ParameterizedTest
     @ValueSource(strings = {"0.3.0", "0.4.0"})
     void servesDataOfRelease(String version) throws IOException, InterruptedException {
-        extractArchive(version);
-        Expectations expected = JsonFiles.read(
-                directory.resolve(CompatibilityArchiveWriter.EXPECTATIONS_FILE_NAME), Expectations.class);
-        ClusterOptions options = createOptions().setShardCount(2);
-        ObjectNode spec =
-                JsonFiles.MAPPER.valueToTree(ClusterSpec.create(options).markFormatted());
-        expected.basePorts().forEach(spec.putArray("earlier_base_ports")::add);
-        new ClusterDirectory(directory)
-                .writeSpec(
-                        JsonFiles.MAPPER.treeToValue(spec.put("cluster_id", expected.clusterId()), ClusterSpec.class));
-        startCluster(options);
+        Expectations expected = startOnArchive(version);
         ClusterApi api = cluster.createOperatorApi(WEST);
 
         for (JsonNode payout : expected.payouts()) {
@@ -64,6 +57,45 @@ class CompatibilityIT extends AbstractClusterTest {
         try (Stream<Path> paths = Files.walk(directory.resolve("data"), 2)) {
             assertThat(paths).noneMatch(path -> path.getFileName().toString().startsWith("corrupt-"));
         }
+    }
+
+    /** Nothing tells this node's directory from that of another cluster with the same topology. */
+    @Test
+    void promotesNoNodeThatHasMissedTheUpgradeFromFormatVersion1() throws IOException {
+        startOnArchive("0.3.0");
+        cluster.awaitReady();
+        String[] nodes = IntStream.range(0, 5)
+                .mapToObj(index -> LocalCluster.getNodeName(0, index))
+                .toArray(String[]::new);
+        scenario.submitNewPayroll(10, 0);
+        cluster.kill(nodes);
+        MoreFiles.deleteRecursively(directory.resolve("data").resolve(FIRST_STANDBY));
+        extractArchive("0.3.0", "data/" + FIRST_STANDBY + "/");
+
+        cluster.start(FIRST_STANDBY);
+
+        Scenario.waitUntil(
+                "the node reports that it takes no epoch",
+                () -> cluster.createOperatorApi(WEST)
+                        .get("/v1/health")
+                        .body()
+                        .toString()
+                        .contains("still that of release 0.3.0"));
+    }
+
+    private Expectations startOnArchive(String version) throws IOException {
+        extractArchive(version, "");
+        Expectations expected = JsonFiles.read(
+                directory.resolve(CompatibilityArchiveWriter.EXPECTATIONS_FILE_NAME), Expectations.class);
+        ClusterOptions options = createOptions().setShardCount(2);
+        ObjectNode spec =
+                JsonFiles.MAPPER.valueToTree(ClusterSpec.create(options).markFormatted());
+        expected.basePorts().forEach(spec.putArray("earlier_base_ports")::add);
+        new ClusterDirectory(directory)
+                .writeSpec(
+                        JsonFiles.MAPPER.treeToValue(spec.put("cluster_id", expected.clusterId()), ClusterSpec.class));
+        startCluster(options);
+        return expected;
     }
 
     private static String getKey(JsonNode payout) {
@@ -119,13 +151,15 @@ class CompatibilityIT extends AbstractClusterTest {
                 .containsExactlyInAnyOrderElementsOf(Iterables.concat(expected.receiptKeys(), pendingKeys));
     }
 
-    private void extractArchive(String version) throws IOException {
+    private void extractArchive(String version, String pathPrefix) throws IOException {
         try (ZipInputStream input =
                 new ZipInputStream(getClass().getResourceAsStream("/compatibility/%s.zip".formatted(version)))) {
             for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-                Path file = directory.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(input, file);
+                if (entry.getName().startsWith(pathPrefix)) {
+                    Path file = directory.resolve(entry.getName());
+                    Files.createDirectories(file.getParent());
+                    Files.copy(input, file);
+                }
             }
         }
     }

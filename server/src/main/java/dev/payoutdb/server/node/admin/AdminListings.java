@@ -51,7 +51,7 @@ public final class AdminListings {
                 .setApplied(state.getApplied());
         switch (request.getOperationCase()) {
             case LIST_LEDGERS ->
-                state.getLedgers().getAll().forEach(ledger -> reply.addLedgers(AdminResults.createView(ledger)));
+                state.getLedgers().getAll().forEach(ledger -> reply.addLedgers(AdminResults.createView(state, ledger)));
             case LIST_PAYOUTS -> listPayouts(request.getListPayouts(), reply);
             case LIST_CHANGES -> listChanges(request.getListChanges(), reply);
             case LIST_UNEXPLAINED_RECEIPTS -> listUnexplainedReceipts(request.getListUnexplainedReceipts(), reply);

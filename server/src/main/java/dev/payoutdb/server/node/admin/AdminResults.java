@@ -66,11 +66,17 @@ public final class AdminResults {
         return Optional.empty();
     }
 
-    static LedgerView createView(Ledger ledger) {
-        return LedgerView.newBuilder()
-                .setLedger(ledger.toStored())
-                .addAllSignOffBlockers(ledger.getSignOffBlockers())
-                .build();
+    static LedgerView createView(ShardState state, Ledger ledger) {
+        LedgerView.Builder view =
+                LedgerView.newBuilder().setLedger(ledger.toStored()).addAllSignOffBlockers(ledger.getSignOffBlockers());
+        if (ledger.isForced() && !ledger.isFenceConfirmed()) {
+            // Only the operator can know of a bank that the unknown range alone has used.
+            view.addSignOffBlockers(
+                    "The confirmation also states that the lost payouts went to no bank but %s. Add any other to provider.retired first."
+                            .formatted(String.join(
+                                    " and ", state.getConfiguration().listBanksSince(ledger.getEndPosition()))));
+        }
+        return view.build();
     }
 
     static AdminResult.Builder createLedgerNotFound(long epoch) {

@@ -230,7 +230,7 @@ public final class OperatorActions {
         return () -> {
             String failure = explainFailure.apply(ledger);
             return AdminResults.create(failure.isEmpty() ? Code.OK : Code.PRECONDITION_FAILED, failure)
-                    .setLedger(AdminResults.createView(ledger));
+                    .setLedger(AdminResults.createView(state, ledger));
         };
     }
 

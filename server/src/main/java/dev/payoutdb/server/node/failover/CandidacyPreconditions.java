@@ -90,6 +90,12 @@ final class CandidacyPreconditions {
                 && plan.cause() != PromotionCause.OPERATOR_FAILOVER) {
             return Optional.of("its state is damaged and not yet repaired");
         }
+        if (context.historyGuard().hasMissedUpgrade()
+                && !plan.isForced()
+                && plan.cause() != PromotionCause.OPERATOR_FAILOVER) {
+            return Optional.of(
+                    "its data is still that of release 0.3.0, which may be another cluster's. Start another node, or name this one in payoutdb failover if its directory is this cluster's");
+        }
         boolean startsNewCluster = !plan.isForced()
                 && context.getLog().getCommittedPosition() == 0
                 && statuses.stream().allMatch(status -> status.getLog().getEndPosition() == 0);

@@ -126,6 +126,18 @@ public final class HistoryGuard implements Network, StateListener {
         return peer != null && isRecent(peer) && Histories.areCompatible(own, peer.history);
     }
 
+    /**
+     * Returns whether this node has data of format version 1, although the shard has a history ID. Such data may be another
+     * cluster's, until a primary has compared its epochs and it has applied the ID.
+     */
+    public boolean hasMissedUpgrade() {
+        return own.equals(Histories.UNIDENTIFIED)
+                && peers.values().stream()
+                        .anyMatch(peer -> peer.isWitness
+                                && peer.history.getId() != 0
+                                && Histories.areCompatible(own, peer.history));
+    }
+
     private boolean isKnownEmpty(String node) {
         if (node.equals(environment.processName())) {
             return Histories.isEmpty(own);
@@ -198,7 +210,7 @@ public final class HistoryGuard implements Network, StateListener {
         ProcessSpec sender = environment.getTopology().findProcess(peerName).orElse(null);
         if (sender == null || (sender.kind() != ProcessKind.WITNESS && sender.shard() != shard)) {
             // A read with a token needs no contact with the primary, so another history's rows could answer it.
-            return confirmed || !envelope.hasReadRequest();
+            return !envelope.hasReadRequest() || (confirmed && !hasMissedUpgrade());
         }
         Peer peer = peers.computeIfAbsent(peerName, _ -> new Peer(sender.kind() == ProcessKind.WITNESS));
         peer.history = envelope.getHistory();

@@ -1,0 +1,20 @@
+# A partly lost run's totals were too low without saying so
+
+**Found by** a model, reviewing the fix of [a run's cancellation after a restore](cancellation-omits-rebuilt-payouts.md).
+
+**How it showed.** A run had its own keys and no manifest, and half of it followed the backup. After the restore and the resume, its totals had only the first half, and `may_omit_payouts` was false.
+
+**Cause.** The flag ended with the resume, which was taken as proof that every row had been submitted again.
+
+**Fix.** A run without a manifest keeps the flag if it has a payout from before an unknown range, or one that joined it later. It is not fully paid before the resume, and `pay-run show` prints the flag.
+
+The test showed that the remedy did not work at first: a file whose keys were all known recorded no manifest. It now records its size, if the run may have lost its manifest and has no more rows than the file.
+
+Counting the rebuilt payouts that nobody has submitted again was rejected. It misses lost payouts that were never sent, and one forgotten payout would flag every later run.
+
+**Cost.** After a restore or a forced failover, every earlier run without a manifest has the flag, also a complete one. After the resume it can be `fully_paid` beside the flag, because a program that uses no
+manifest would otherwise wait for ever.
+
+**Not covered.** Nothing shows a lost further file of a run whose manifest survived, or the paid rows of a wholly lost run of which only new rows are submitted.
+
+**Test.** `BackupIT.paysEveryoneOnceAcrossARestore`.
