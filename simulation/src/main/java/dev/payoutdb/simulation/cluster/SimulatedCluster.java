@@ -138,7 +138,7 @@ public final class SimulatedCluster {
     }
 
     /** Returns the provider that last got each key. */
-    Map<String, String> getProviderByKey() {
+    public Map<String, String> getProviderByKey() {
         return providerByKey;
     }
 

@@ -9,9 +9,12 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import java.util.List;
 import java.util.Locale;
@@ -125,6 +128,28 @@ class BankEchoTest extends ForcedScenario {
         bank.addLogEntry(createUnreadableResult(requests.getLast().getIdempotencyKey(), "last"));
 
         requests.forEach(request -> awaitPayout(request.getIdempotencyKey(), StoredPayout::getConflictOpen));
+    }
+
+    /** The simulated provider "bank" has every entry without a key. Two banks may use the same receipt ID. */
+    @Test
+    void appliesNoKeylessReturnToAPaymentOfAnotherBank() {
+        start(SEED);
+        PayoutRequest request = createRequest();
+        String key = request.getIdempotencyKey();
+        cluster.getProviderByKey().put(key, "second");
+        bank.addForeignReceipt(request);
+        Topology second = TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("second"));
+        cluster.getMachines().forEach(machine -> machine.setTopology(second));
+        cluster.runFor(2 * OBSERVATION_MS);
+        cluster.getMachines().forEach(machine -> machine.setTopology(cluster.getTopology()));
+        cluster.runFor(2 * OBSERVATION_MS);
+        awaitState(write(createSession(), request), PayoutState.PAID);
+
+        bank.addLogEntry(createReturnWithoutEcho(key).build());
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);
+        assertThat(readPayout(key).getConflictOpen()).isFalse();
     }
 
     /** The same comparison follows the upgrade. No periodic read finds the return here. */

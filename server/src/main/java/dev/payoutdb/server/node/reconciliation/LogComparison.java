@@ -89,8 +89,12 @@ final class LogComparison {
                     }
                     List<Receipt> returns = List.copyOf(keylessReturns);
                     keylessReturns.clear();
-                    new ReturnedPayoutSearch(context, scope, provider, returns).start(found -> {
-                        verifier.verifyNotice(found);
+                    new ReturnedPayoutSearch(context, scope, reader, provider, returns).start(found -> {
+                        if (found.isEmpty()) {
+                            start();
+                            return;
+                        }
+                        verifier.verifyNotice(found.orElseThrow());
                         continueScan.run();
                     });
                 },

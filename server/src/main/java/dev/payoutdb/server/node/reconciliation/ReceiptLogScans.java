@@ -214,9 +214,13 @@ final class ReceiptLogScans {
             } else {
                 List<Receipt> returns = keylessReturns;
                 keylessReturns = new ArrayList<>();
-                commitLog.awaitAllApplied(
-                        () -> new ReturnedPayoutSearch(context, scope, provider, returns).start(found -> {
-                            verifier.verifyNotice(found);
+                commitLog.awaitAllApplied(() -> new ReturnedPayoutSearch(context, scope, reader, provider, returns)
+                        .start(found -> {
+                            if (found.isEmpty()) {
+                                onFinished.accept(Optional.empty());
+                                return;
+                            }
+                            verifier.verifyNotice(found.orElseThrow());
                             commitPage(page, continueScan);
                         }));
             }

@@ -1,11 +1,13 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
-import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -13,7 +15,10 @@ import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,12 +30,15 @@ import java.util.stream.Stream;
  */
 final class ReturnedPayoutSearch {
     private static final int SLICE_PAYOUTS = 500;
+    private static final int MAX_LOOKUP_KEYS = 1_000;
 
     /** A scan collects this many returns without a key for one search, unless it ends sooner. */
     private static final int MAX_KEYLESS_RETURNS = 10_000;
 
     private final ShardContext context;
     private final Scope scope;
+    private final ReceiptReader reader;
+    private final String provider;
     private final ShardState state;
     private final List<String> bank;
     private final List<Receipt> returns;
@@ -38,7 +46,13 @@ final class ReturnedPayoutSearch {
     private final long endPosition;
     private final SetMultimap<String, String> keysByReceiptId = LinkedHashMultimap.create();
 
-    ReturnedPayoutSearch(ShardContext context, Scope scope, String provider, List<Receipt> returns) {
+    /** The keys that have one of {@link #returnedIds} at an unknown bank. */
+    private final Set<String> unconfirmedKeys = new LinkedHashSet<>();
+
+    ReturnedPayoutSearch(
+            ShardContext context, Scope scope, ReceiptReader reader, String provider, List<Receipt> returns) {
+        this.reader = reader;
+        this.provider = provider;
         this.context = context;
         this.scope = scope;
         this.returns = returns;
@@ -53,12 +67,12 @@ final class ReturnedPayoutSearch {
         return !returns.isEmpty() && (page.getNextCursor().isEmpty() || returns.size() >= MAX_KEYLESS_RETURNS);
     }
 
-    /** Gives {@code onFinished} each return whose receipt exactly one key has, with that key. */
-    void start(Consumer<List<Receipt>> onFinished) {
+    /** Gives {@code onFinished} each return whose receipt exactly one key has, with that key, or nothing if a lookup fails. */
+    void start(Consumer<Optional<List<Receipt>>> onFinished) {
         readSlice(0, onFinished);
     }
 
-    private void readSlice(long afterPosition, Consumer<List<Receipt>> onFinished) {
+    private void readSlice(long afterPosition, Consumer<Optional<List<Receipt>>> onFinished) {
         List<IndexEntry> entries = state.scanPositions(afterPosition, endPosition, SLICE_PAYOUTS);
         if (entries.isEmpty()) {
             readFindings("", onFinished);
@@ -72,34 +86,62 @@ final class ReturnedPayoutSearch {
     }
 
     /** The payout of another system's receipt may be submitted later. */
-    private void readFindings(String afterKey, Consumer<List<Receipt>> onFinished) {
+    private void readFindings(String afterKey, Consumer<Optional<List<Receipt>>> onFinished) {
         List<String> keys = state.getUnexplainedReceipts().scanKeys(afterKey, SLICE_PAYOUTS);
         for (String key : keys) {
             for (UnexplainedReceipt finding : state.getUnexplainedReceipts().findByKey(key)) {
                 if (finding.getKind() == UnexplainedReceipt.Kind.UNKNOWN_KEY
                         && returnedIds.contains(finding.getReceipt().getReceiptId())) {
-                    keysByReceiptId.put(finding.getReceipt().getReceiptId(), key);
+                    unconfirmedKeys.add(key);
                 }
             }
         }
         if (keys.size() < SLICE_PAYOUTS) {
-            onFinished.accept(returns.stream().flatMap(this::addKey).toList());
+            confirmKeys(Iterators.partition(unconfirmedKeys.iterator(), MAX_LOOKUP_KEYS), onFinished);
         } else {
             scope.schedule(1, () -> readFindings(keys.getLast(), onFinished));
         }
     }
 
-    /** Two banks may use the same receipt ID. The bank of a rebuilt payout is unknown. */
+    /** The state knows a receipt's bank only if it is the result of the payout's own batch. */
     private void recordMatches(StoredPayoutOrBuilder payout) {
-        if (payout.getEvidence().getForcedLedgerEpoch() != 0
-                || bank.contains(ReceiptLookups.getProvider(state, payout))) {
-            Stream.concat(
-                            Stream.of(payout.getReceiptId()),
-                            payout.getConflictingReceiptsList().stream().map(ConflictingReceipt::getReceiptId))
-                    .filter(returnedIds::contains)
-                    .forEach(receiptId ->
-                            keysByReceiptId.put(receiptId, payout.getEvidence().getIdempotencyKey()));
+        String key = payout.getEvidence().getIdempotencyKey();
+        if (returnedIds.contains(payout.getReceiptId())) {
+            if (payout.getBatchPosition() != 0
+                    && payout.getEvidence().getForcedLedgerEpoch() == 0
+                    && bank.contains(ReceiptLookups.getProvider(state, payout))) {
+                keysByReceiptId.put(payout.getReceiptId(), key);
+            } else {
+                unconfirmedKeys.add(key);
+            }
         }
+        if (payout.getConflictingReceiptsList().stream()
+                .anyMatch(conflict -> returnedIds.contains(conflict.getReceiptId()))) {
+            unconfirmedKeys.add(key);
+        }
+    }
+
+    /** Two banks may use the same receipt ID, so a key counts only if this bank has that receipt for it. */
+    private void confirmKeys(Iterator<List<String>> parts, Consumer<Optional<List<Receipt>>> onFinished) {
+        if (!parts.hasNext()) {
+            onFinished.accept(Optional.of(returns.stream().flatMap(this::addKey).toList()));
+            return;
+        }
+        reader.readProvider(
+                provider,
+                ReceiptRead.newBuilder()
+                        .setLookup(KeyList.newBuilder().addAllIdempotencyKeys(parts.next()))
+                        .build(),
+                receipts -> receipts.stream()
+                        .filter(receipt -> unconfirmedKeys.contains(receipt.getIdempotencyKey()))
+                        .forEach(receipt -> keysByReceiptId.put(receipt.getReceiptId(), receipt.getIdempotencyKey())),
+                isComplete -> {
+                    if (isComplete) {
+                        confirmKeys(parts, onFinished);
+                    } else {
+                        onFinished.accept(Optional.empty());
+                    }
+                });
     }
 
     private Stream<Receipt> addKey(Receipt returned) {
