@@ -41,10 +41,13 @@ final class ReceiptLogFollower {
         long createdAtMs;
         boolean running;
 
-        /** The value of {@link #awaitsFirstRead} at the last check. */
+        /** The value of {@link ReceiptLogScans#awaitsFirstRead} at the last check. */
         boolean awaitedFirstRead;
 
-        /** The last page of a scan that began too early to end {@link #blocksSending}. */
+        /** The monotonic time from which {@link #prematurePage}'s lag bound counts. */
+        long waitsSinceMs;
+
+        /** The last page of a scan that began too early to end {@link #blocksSending}, or to be the first read. */
         @Nullable
         ReceiptPage prematurePage;
 
@@ -107,11 +110,11 @@ final class ReceiptLogFollower {
         for (String provider : providers) {
             Subscription subscription =
                     subscriptions.computeIfAbsent(provider, _ -> createSubscription(provider, !unchecked.isEmpty()));
-            if (awaitsFirstRead(provider) && !subscription.awaitedFirstRead) {
+            if (scans.awaitsFirstRead(provider) && !subscription.awaitedFirstRead) {
                 subscription.nextScanAtMs = nowMs;
                 subscription.reachedEndAtMs = nowMs;
             }
-            subscription.awaitedFirstRead = awaitsFirstRead(provider);
+            subscription.awaitedFirstRead = scans.awaitsFirstRead(provider);
             if (!subscription.running && nowMs >= subscription.nextScanAtMs) {
                 startScan(provider, subscription);
             }
@@ -140,13 +143,8 @@ final class ReceiptLogFollower {
         return subscription;
     }
 
-    /** Returns whether {@code provider} is in force, and gets no batch until its log has been read. */
-    private boolean awaitsFirstRead(String provider) {
-        return provider.equals(state.getConfiguration().getProvider()) && !state.hasReadReceiptLog(provider);
-    }
-
     private void startScan(String provider, Subscription subscription) {
-        boolean isPeriodic = !subscription.blocksSending && !awaitsFirstRead(provider);
+        boolean isPeriodic = !subscription.blocksSending && !scans.awaitsFirstRead(provider);
         subscription.running = true;
         // A gateway may answer a periodic scan with a last page that is up to one interval old.
         long startedAtMs = context.getMonotonicMs();
@@ -156,16 +154,26 @@ final class ReceiptLogFollower {
             subscription.running = false;
             if (lastPage.isPresent()) {
                 ReceiptPage page = lastPage.orElseThrow();
-                long visibleAtMs = subscription.createdAtMs + ReceiptLag.getBoundMs(context, page);
-                subscription.blocksSending &= startedAtMs < visibleAtMs
-                        && state.getLedgers().findPossibleRestore().isPresent();
-                subscription.prematurePage = subscription.blocksSending ? page : null;
+                boolean followsOtherSystem = scans.mayLackEarlierReceipts(provider, page);
+                subscription.waitsSinceMs = Math.max(subscription.createdAtMs, followsOtherSystem ? scans.getTermObservedAtMs() : Long.MIN_VALUE);
+                long visibleAtMs = subscription.waitsSinceMs + ReceiptLag.getBoundMs(context, page);
+                boolean isPremature = startedAtMs < visibleAtMs
+                        && (followsOtherSystem
+                                || (subscription.blocksSending
+                                        && state.getLedgers()
+                                                .findPossibleRestore()
+                                                .isPresent()));
+                subscription.blocksSending &= isPremature;
+                subscription.prematurePage = isPremature ? page : null;
                 subscription.reachedEndAtMs = nowMs;
                 commitLog.awaitAllApplied(() -> subscription.coveredUntilMs = coveredUntilMs);
                 subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
                 subscription.nextScanAtMs = Math.min(
-                        nowMs + (awaitsFirstRead(provider) ? MIN_RETRY_DELAY_MS : page.getNextRoundDelayMs()),
-                        subscription.blocksSending ? visibleAtMs : Long.MAX_VALUE);
+                        nowMs
+                                + (scans.awaitsFirstRead(provider) && !isPremature
+                                        ? MIN_RETRY_DELAY_MS
+                                        : page.getNextRoundDelayMs()),
+                        isPremature ? visibleAtMs : Long.MAX_VALUE);
                 startDueScans();
             } else {
                 subscription.prematurePage = null;
@@ -226,10 +234,10 @@ final class ReceiptLogFollower {
         }
         subscriptions.forEach((provider, subscription) -> {
             if (subscription.prematurePage != null) {
-                ReceiptLag.reportWait(sink, context, provider, subscription.prematurePage, subscription.createdAtMs);
+                ReceiptLag.reportWait(sink, context, provider, subscription.prematurePage, subscription.waitsSinceMs);
                 return;
             }
-            boolean isBlocked = subscription.blocksSending || awaitsFirstRead(provider);
+            boolean isBlocked = subscription.blocksSending || scans.awaitsFirstRead(provider);
             long maxAgeMs = isBlocked ? BLOCKED_WARNING_MS : WARNING_INTERVAL_COUNT * getIntervalMs();
             if (context.getMonotonicMs() - subscription.reachedEndAtMs > maxAgeMs) {
                 sink.add(

@@ -12,7 +12,9 @@ import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.PayoutReturns;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
@@ -45,6 +47,11 @@ final class ReceiptLogScans {
     private final ReceiptNotices notices;
     private final ShardState state;
     private final ShardMap shardMap;
+
+    /** The first position of the bank in force at the last scan, and the monotonic time of the first scan since. */
+    private long termFirstPosition = -1;
+
+    private long termObservedAtMs;
 
     ReceiptLogScans(
             ShardContext context,
@@ -80,6 +87,31 @@ final class ReceiptLogScans {
         new Scan(provider, isObsolete, onFinished).start(ReceiptLogCursor.getDefaultInstance(), false);
     }
 
+    /** Returns whether {@code provider} is of the bank in force, which gets no batch until its log has been read. */
+    boolean awaitsFirstRead(String provider) {
+        Configuration configuration = state.getConfiguration();
+        return configuration.listSameBank(provider).contains(configuration.getProvider())
+                && !state.hasReadReceiptLog(provider);
+    }
+
+    /**
+     * Returns whether the first read of {@code provider} must wait for the lag bound, because another system has used the bank,
+     * and may have paid until this term began. See journal/bugs/first-read-misses-earlier-system.md.
+     */
+    boolean mayLackEarlierReceipts(String provider, ReceiptPage page) {
+        return awaitsFirstRead(provider) && page.getLogCursor().getOffset() > 0 && verifier.hasUnexplainedReceipts();
+    }
+
+    /** Returns the time from which the first read of the bank in force waits for the lag bound. */
+    long getTermObservedAtMs() {
+        long firstPosition = state.getConfiguration().getBankFirstPosition();
+        if (firstPosition != termFirstPosition) {
+            termFirstPosition = firstPosition;
+            termObservedAtMs = context.getMonotonicMs();
+        }
+        return termObservedAtMs;
+    }
+
     private final class Scan {
         private final String provider;
         private final Predicate<ReceiptPage> isObsolete;
@@ -91,6 +123,9 @@ final class ReceiptLogScans {
         /** The applied position at the start, or 0 if the scan may end at a page that was read before that. */
         private long startPosition;
 
+        /** The time from {@link #getTermObservedAtMs} until the start. */
+        private long termAgeMs;
+
         Scan(String provider, Predicate<ReceiptPage> isObsolete, Consumer<Optional<ReceiptPage>> onFinished) {
             this.isObsolete = isObsolete;
             this.provider = provider;
@@ -98,6 +133,8 @@ final class ReceiptLogScans {
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
+            long observedAtMs = getTermObservedAtMs();
+            termAgeMs = context.getMonotonicMs() - observedAtMs;
             startPosition = isPeriodic ? 0 : state.getApplied().getPosition();
             ReceiptRead read = ReceiptRead.newBuilder()
                     .setScan(ReceiptScan.newBuilder()
@@ -229,14 +266,16 @@ final class ReceiptLogScans {
         private void appendProgress(ReceiptPage page) {
             ReceiptLogProgress committed = state.getUnexplainedReceipts().getProgress(provider);
             long bankFirstPosition = state.getConfiguration().getBankFirstPosition();
-            boolean endsFirstRead = page.getNextCursor().isEmpty()
+            boolean isPremature =
+                    mayLackEarlierReceipts(provider, page) && termAgeMs < ReceiptLag.getBoundMs(context, page);
+            boolean reachesEnd = page.getNextCursor().isEmpty() && !isPremature;
+            boolean endsFirstRead = reachesEnd
                     && committed.getReadAfterPosition() < bankFirstPosition
                     && startPosition >= bankFirstPosition;
             ReceiptLogProgress progress = committed.toBuilder()
                     .setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
-                    .setHasReachedEnd(
-                            committed.getHasReachedEnd() || page.getNextCursor().isEmpty())
+                    .setHasReachedEnd(committed.getHasReachedEnd() || reachesEnd)
                     .build();
             if (!progress.equals(committed) && !restoreDetector.isRestoreDetected()) {
                 commitLog.append(LogRecord.newBuilder().setReceiptLogProgress(progress));

@@ -355,6 +355,11 @@ final class ReceiptVerifier {
                         .formatted(knownReceiptId, receipt.getReceiptId());
     }
 
+    /** Returns whether this shard has a receipt that no batch explains, in its state or on the way there. */
+    boolean hasUnexplainedReceipts() {
+        return unexplained.hasFindings();
+    }
+
     boolean hasUnappliedContradiction() {
         return contradictionPosition > state.getApplied().getPosition();
     }

@@ -13,10 +13,15 @@ import dev.payoutdb.server.node.state.ShardState;
 final class UnexplainedReceiptAppender {
     private final ShardState state;
     private final CommitLog commitLog;
+    private boolean hasAppendedFinding;
 
     UnexplainedReceiptAppender(ShardState state, CommitLog commitLog) {
         this.state = state;
         this.commitLog = commitLog;
+    }
+
+    boolean hasFindings() {
+        return hasAppendedFinding || state.getUnexplainedReceipts().getState().getRowCount() > 0;
     }
 
     /** Stops the key of {@code receipt}, which has no payout, and the key that it replaces. */
@@ -46,6 +51,7 @@ final class UnexplainedReceiptAppender {
                 .setSource(source)
                 .build();
         if (!state.getUnexplainedReceipts().contains(finding)) {
+            hasAppendedFinding = true;
             commitLog.append(LogRecord.newBuilder().setUnexplainedReceipt(finding));
         }
     }

@@ -1,0 +1,82 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
+import dev.payoutdb.simulation.external.BankFaults;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first read of a bank's log includes all that another system paid before. The bank fails a test at a second arrival. */
+class FirstReadTest extends Scenario {
+    private static final long SEED = 2;
+    private static final long LAG_MS = 60_000;
+
+    private static ClusterConfig createConfig() {
+        return new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, LAG_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysOnceIfAnEarlierSystemPaidJustBeforeTheFirstStart(boolean failsOver) {
+        createCluster(SEED, createConfig());
+        PayoutRequest request = addHiddenReceipt();
+        awaitPromotionAfter(cluster::healAll);
+        String key = write(createSession(), request);
+        cluster.runFor(OBSERVATION_MS);
+        if (failsOver) {
+            awaitPromotionAfter(cluster.getPrimary(0)::crash);
+        }
+
+        assertPaidOnceAfterTheLag(key);
+    }
+
+    @Test
+    void paysOnceIfAnEarlierSystemPaidJustBeforeAChangeToItsBank() {
+        start(SEED, createConfig());
+        setProvider(TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("second")));
+        cluster.runFor(2 * LAG_MS);
+        PayoutRequest request = addHiddenReceipt();
+
+        setProvider(cluster.getTopology());
+        cluster.runFor(OBSERVATION_MS);
+
+        assertPaidOnceAfterTheLag(write(createSession(), request));
+    }
+
+    private void setProvider(Topology topology) {
+        cluster.getMachines().forEach(machine -> machine.setTopology(topology));
+    }
+
+    private PayoutRequest addHiddenReceipt() {
+        // This visible receipt shows that another system uses the bank.
+        bank.addForeignReceipt(createRequest());
+        PayoutRequest request = createRequest();
+        bank.setFaults(new BankFaults(0, 0, 0, 0, 0, 1, LAG_MS));
+        bank.addForeignReceipt(request);
+        bank.setFaults(BankFaults.NONE);
+        return request;
+    }
+
+    private void assertPaidOnceAfterTheLag(String key) {
+        String otherKey = writePayout();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(bank.getReceipts()).hasSize(2);
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("receipt_log_unread");
+
+        cluster.runFor(LAG_MS);
+
+        awaitState(key, PayoutState.PAID);
+        awaitReceipts(List.of(otherKey));
+        assertThat(bank.getReceipts()).hasSize(3);
+        assertThat(cluster.getPrimary(0).listConditionCodes()).doesNotContain("receipt_log_unread");
+    }
+}
