@@ -32,7 +32,7 @@ With a bank that states nothing:
 
 ## Not covered
 
-A new cluster does not wait, because an empty log cannot tell an unused account from a lagging one, and every first start would pay nothing for 5 minutes. Stop an earlier system at least the lag bound before the first payroll. A lag above the bound is not detected before the send.
+A new cluster [waits only if the log shows another system](bugs/first-read-misses-earlier-system.md), because an empty log cannot tell an unused account from a lagging one, and every first start would pay nothing for 5 minutes. A lag above the bound is not detected before the send.
 
 Two related limits were examined by reasoning, and stay:
 

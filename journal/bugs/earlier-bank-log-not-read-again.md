@@ -9,7 +9,7 @@
 **Fix.** The committed progress records the log position after which the finishing read began. A bank gets batches only if that position lies in its present
 term. That read starts at once, and may not end at a page that the gateway had cached. A change between two URLs of one bank starts no new term.
 
-**Cost.** Every change of bank delays sending by one read, also if the bank was already read as a retired one. As for a new cluster, the read does not wait for the
-[lag bound](../receipt-lag.md).
+**Cost.** Every change of bank delays sending by one read, also if the bank was already read as a retired one. As for a new cluster, the read waits for the
+lag bound [only after another system](first-read-misses-earlier-system.md).
 
 **Test.** `ConfigurationTest.readsTheLogOfAnEarlierProviderBeforeItSendsThereAgain`.

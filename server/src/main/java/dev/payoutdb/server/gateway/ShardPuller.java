@@ -43,6 +43,11 @@ final class ShardPuller {
 
     private static final int RECENT_HANDOVER_MASK = 0xff;
 
+    /** The send deadline is extended after this many successive batches whose commit took most of it. */
+    private static final int MIN_SLOW_COMMITS = 3;
+
+    private static final int MAX_DEADLINE_FACTOR = 16;
+
     private final Environment environment;
     private final int shard;
     private final long incarnation;
@@ -66,6 +71,15 @@ final class ShardPuller {
     /** Whether the last pull went unanswered. Pulls then ask for no payouts, because their handovers may be lost too. */
     private boolean probing;
 
+    private int slowCommitCount;
+
+    /** The slow commit of an earlier pull may have the same cause as the last one that was counted. */
+    private long minCountedSequence;
+
+    /** How long the primary held the pull of the last slow commit. */
+    private long slowCommitMs;
+
+    private long lastPullSequence;
     private long nextPullAtMs;
     private long epochObservedAtMs;
     private long nextStatusQueryAtMs;
@@ -108,6 +122,7 @@ final class ShardPuller {
         backlog = false;
         probing = false;
         slowHandoverBits = 0;
+        slowCommitCount = 0;
         nextPullAtMs = environment.loop().monotonicMillis();
     }
 
@@ -214,9 +229,10 @@ final class ShardPuller {
     /** {@code template} has the fields that describe the whole gateway. */
     void sendPull(Pull template, int maxPayouts, int prepaidCount, long nowMs) {
         long nowNanos = environment.loop().nanoTime();
-        int deadlineMs = Math.toIntExact(environment.getSetting(Setting.SEND_DEADLINE_MS));
+        int deadlineMs = Math.toIntExact(getSendDeadlineMs());
         long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(deadlineMs);
         long sequence = table.issueSequence();
+        lastPullSequence = sequence;
         PullId id = PullId.newBuilder()
                 .setGatewayIncarnation(incarnation)
                 .setSequence(sequence)
@@ -255,8 +271,30 @@ final class ShardPuller {
                 Envelope.newBuilder().setRequestId(requestIdBase + sequence).setPull(pull));
     }
 
+    /** A batch records its deadline, so a promotion waits for an extended one. */
+    private long getSendDeadlineMs() {
+        long deadlineMs = environment.getSetting(Setting.SEND_DEADLINE_MS);
+        return slowCommitCount < MIN_SLOW_COMMITS
+                ? deadlineMs
+                : Math.clamp(deadlineMs + 2 * slowCommitMs, deadlineMs, MAX_DEADLINE_FACTOR * deadlineMs);
+    }
+
+    /** Considers a handover with a batch, also one that came after its deadline. */
+    private void recordCommit(Handover handover) {
+        if (handover.getHeldMs() < environment.getSetting(Setting.SEND_DEADLINE_MS) * 3 / 4) {
+            slowCommitCount = 0;
+        } else if (handover.getPull().getSequence() >= minCountedSequence) {
+            slowCommitCount++;
+            slowCommitMs = handover.getHeldMs();
+            minCountedSequence = lastPullSequence + 1;
+        }
+    }
+
     /** Ends the open pull that {@code handover} answers, if there is one, and adapts the pipeline depth. */
     Optional<IssuedPull> closePull(String peer, Handover handover) {
+        if (handover.getBodiesCount() > 0 && peer.equals(primary)) {
+            recordCommit(handover);
+        }
         IssuedPull pull = openPulls.get(handover.getPull().getSequence());
         if (pull == null || !pull.primary().equals(peer)) {
             return Optional.empty();

@@ -152,6 +152,23 @@ class BankEchoTest extends ForcedScenario {
         assertThat(readPayout(key).getConflictOpen()).isFalse();
     }
 
+    @Test
+    void takesAReturnWithoutAnEchoForNoContradictionOnAShardWithoutItsPayout() {
+        startWithOneRegion(SEED, 2);
+        String key = write(createSession(), clients.createRequest(1, 1));
+        awaitState(key, PayoutState.PAID);
+        cluster.runFor(1_000);
+        loseEast();
+        bank.addLogEntry(createReturnWithoutEcho(key).setIdempotencyKey(key).build());
+
+        forceFailover();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(getNewestLedger().getContradictions()).isEmpty();
+        confirmAndSignOff();
+        awaitPayout(key, StoredPayout::hasBankReturn);
+    }
+
     /** The same comparison follows the upgrade. No periodic read finds the return here. */
     @Test
     void appliesAKeylessReturnThatOnlyTheComparisonOfTheWholeLogReads() {

@@ -155,7 +155,8 @@ final class ReceiptLogFollower {
             if (lastPage.isPresent()) {
                 ReceiptPage page = lastPage.orElseThrow();
                 boolean followsOtherSystem = scans.mayLackEarlierReceipts(provider, page);
-                subscription.waitsSinceMs = Math.max(subscription.createdAtMs, followsOtherSystem ? scans.getTermObservedAtMs() : Long.MIN_VALUE);
+                subscription.waitsSinceMs = Math.max(
+                        subscription.createdAtMs, followsOtherSystem ? scans.getTermObservedAtMs() : Long.MIN_VALUE);
                 long visibleAtMs = subscription.waitsSinceMs + ReceiptLag.getBoundMs(context, page);
                 boolean isPremature = startedAtMs < visibleAtMs
                         && (followsOtherSystem

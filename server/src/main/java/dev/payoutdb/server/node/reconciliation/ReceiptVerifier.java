@@ -110,7 +110,11 @@ final class ReceiptVerifier {
             }
             Contradiction.Builder contradiction;
             if (!receipt.getInvalidReason().isEmpty()) {
-                contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0);
+                // A return is no arrival, and concerns only the shard that has the receipt that it returns.
+                boolean isReturnOfOtherShard = !receipt.getReturnedReceiptId().isEmpty()
+                        && !isBeingReconstructed
+                        && !state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey());
+                contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0 && !isReturnOfOtherShard);
             } else {
                 String explanation = payout == null
                         ? verifyUnknown(receipt, source, forcedEpoch, outcome)
