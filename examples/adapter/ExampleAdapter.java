@@ -1,17 +1,14 @@
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.json.PayoutJson;
-import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
+import dev.payoutdb.server.gateway.http.ProviderJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -47,6 +45,9 @@ public final class ExampleAdapter implements BankProvider {
 
     /** Whether the latest request was answered. While it is false, the gateway takes no payouts. */
     private volatile boolean reachable;
+
+    /** What the latest reply stated, or -1. */
+    private volatile long receiptLagBoundMs = -1;
 
     public static final class Factory implements BankProviderFactory {
         @Override
@@ -81,6 +82,12 @@ public final class ExampleAdapter implements BankProvider {
     }
 
     @Override
+    public OptionalLong findReceiptLagBoundMs() {
+        long boundMs = receiptLagBoundMs;
+        return boundMs < 0 ? OptionalLong.empty() : OptionalLong.of(boundMs);
+    }
+
+    @Override
     public boolean isReady() {
         return reachable;
     }
@@ -88,7 +95,9 @@ public final class ExampleAdapter implements BankProvider {
     @Override
     public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
         long systemDeadlineNanos = System.nanoTime() + (deadlineNanos - loop.nanoTime());
-        runOffLoop(() -> sendPayouts(bodies, systemDeadlineNanos), onResult);
+        // System.nanoTime stops while the host is suspended, and the wall clock does not.
+        long deadlineWallClockMs = System.currentTimeMillis() + (systemDeadlineNanos - System.nanoTime()) / 1_000_000;
+        runOffLoop(() -> sendPayouts(bodies, systemDeadlineNanos, deadlineWallClockMs), onResult);
     }
 
     @Override
@@ -127,12 +136,12 @@ public final class ExampleAdapter implements BankProvider {
         });
     }
 
-    private SubmitResult sendPayouts(List<ByteString> bodies, long deadlineNanos) {
+    private SubmitResult sendPayouts(List<ByteString> bodies, long deadlineNanos, long deadlineWallClockMs) {
         boolean mayBeWritten = false;
         try {
             byte[] json = encodePayouts(bodies);
             HttpURLConnection connection = openConnection("/v1/submissions", json.length);
-            if (System.nanoTime() - deadlineNanos >= 0) {
+            if (System.nanoTime() - deadlineNanos >= 0 || System.currentTimeMillis() > deadlineWallClockMs) {
                 connection.disconnect();
                 return new SubmitResult.NotWritten("The deadline has passed");
             }
@@ -144,7 +153,7 @@ public final class ExampleAdapter implements BankProvider {
             }
             return status == 429
                     ? new SubmitResult.Throttled(readRetryAfterMs(connection))
-                    : new SubmitResult.Answered(parseReceipts(readReply(connection), "receipts"));
+                    : BankProvider.createAnswer(readReply(connection, "receipts").receipts());
         } catch (IOException e) {
             reachable = false;
             return mayBeWritten ? new SubmitResult.Unknown(e.toString()) : new SubmitResult.NotWritten(e.toString());
@@ -162,9 +171,7 @@ public final class ExampleAdapter implements BankProvider {
             if (target.contains("&cursor=") && List.of(400, 410, 422).contains(status)) {
                 return ReadResult.Failed.CURSOR_REJECTED;
             }
-            JsonNode reply = readReply(connection);
-            return new ReadResult.Page(
-                    parseReceipts(reply, listField), reply.path("next_cursor").asText(""));
+            return readReply(connection, listField);
         } catch (IOException e) {
             reachable = false;
             return new ReadResult.Failed(e.toString());
@@ -203,11 +210,19 @@ public final class ExampleAdapter implements BankProvider {
         return Math.max(connection.getHeaderFieldLong("Retry-After", 0) * 1_000, dateMs - System.currentTimeMillis());
     }
 
-    private JsonNode readReply(HttpURLConnection connection) throws IOException {
+    /**
+     * A bank with another format needs its own parser. It must return an unreadable entry as an invalid receipt, also one
+     * with invalid UTF-8, because a page that fails blocks the log. See the {@code create} methods of BankProvider.
+     */
+    private ReadResult.Page readReply(HttpURLConnection connection, String listField) throws IOException {
         try (InputStream input = connection.getInputStream()) {
-            JsonNode reply = JSON.readTree(input.readNBytes(MAX_REPLY_BYTES));
+            ReadResult read = ProviderJson.decodeReceipts(input.readNBytes(MAX_REPLY_BYTES), listField);
+            if (!(read instanceof ReadResult.Page page) || connection.getResponseCode() != 200) {
+                throw new IOException("The reply with HTTP status " + connection.getResponseCode() + " is no page");
+            }
+            receiptLagBoundMs = connection.getHeaderFieldLong("Max-Receipt-Lag-Ms", -1);
             reachable = true;
-            return reply;
+            return page;
         }
     }
 
@@ -223,43 +238,5 @@ public final class ExampleAdapter implements BankProvider {
             }
         }
         return output.toByteArray();
-    }
-
-    private static List<Receipt> parseReceipts(JsonNode reply, String listField) throws IOException {
-        if (!reply.path(listField).isArray()) {
-            throw new IOException("The reply has no array " + listField);
-        }
-        List<Receipt> receipts = new ArrayList<>();
-        for (JsonNode item : reply.get(listField)) {
-            receipts.add(parseReceipt(item));
-        }
-        return receipts;
-    }
-
-    private static Receipt parseReceipt(JsonNode item) throws IOException {
-        String receiptId = item.path("receipt_id").asText("");
-        String result = item.path("result").asText("");
-        String returnedId = result.equals("returned") ? item.path("returned_receipt_id").asText("") : "";
-        try (JsonParser parser = item.traverse()) {
-            parser.nextToken();
-            PayoutRequest echoed = PayoutJson.readEmbeddedRequest(parser, (_, field) -> field.skipChildren());
-            if (receiptId.isEmpty() || (!result.matches("paid|declined") && returnedId.isEmpty())) {
-                throw new InvalidPayoutException("receipt_id or result", "is unreadable");
-            }
-            PayoutValidator.validateKey("idempotency_key", echoed.getIdempotencyKey());
-            PayoutValidator.validateAccountId("account_id", echoed.getAccountId());
-            if (echoed.getAmountMinor() <= 0) {
-                throw new InvalidPayoutException("amount_minor", "must be positive");
-            }
-            String code = item.path("code").asText("");
-            return returnedId.isEmpty()
-                    ? BankProvider.createReceipt(echoed, receiptId, result.equals("declined")).toBuilder()
-                            .setCode(code)
-                            .build()
-                    : BankProvider.createReturn(echoed, receiptId, returnedId, code);
-        } catch (InvalidPayoutException e) {
-            return BankProvider.createInvalidReceipt(
-                    item.path("idempotency_key").asText(""), receiptId, item.has("replaces"), e.getMessage());
-        }
     }
 }

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 /** Checks an adapter and its bank against what the gateway relies on. A violation is a {@link VerifyException}. */
 record AdapterContract(BankProvider adapter, EventLoop loop, Duration timeout) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final String UNKNOWN_CURSOR = "payoutdb-unknown-cursor";
 
     /** Pays {@code request} once, and tells {@code onPassed} about each rule that holds. */
     void verifyRules(PayoutRequest request, Consumer<String> onPassed) throws Exception {
@@ -56,6 +57,23 @@ record AdapterContract(BankProvider adapter, EventLoop loop, Duration timeout) {
 
         verifySource("The log", () -> readLog(Set.of(key, lateKey)), request, receiptId);
         onPassed.accept("The log ends, and has that receipt once");
+
+        verifyUnknownCursor();
+        onPassed.accept("An unknown cursor makes the log start again");
+    }
+
+    /** Any other failure would block the log for ever once a cursor expires, and any other page would skip receipts. */
+    private void verifyUnknownCursor() throws Exception {
+        List<Receipt> firstReceipts =
+                readPage(onResult -> adapter.readReceiptLog("", onResult)).receipts();
+        ReadResult result = readAfterThrottling(onResult -> adapter.readReceiptLog(UNKNOWN_CURSOR, onResult));
+        boolean restartsLog = result instanceof ReadResult.Page page
+                && !page.receipts().isEmpty()
+                && firstReceipts.indexOf(page.receipts().getFirst()) == 0;
+        verify(
+                restartsLog || result.equals(ReadResult.Failed.CURSOR_REJECTED),
+                "A read with an unknown cursor must give Failed.CURSOR_REJECTED or the log's first page, and gave %s",
+                result instanceof ReadResult.Page ? "another page" : result);
     }
 
     private void verifySource(String source, Callable<List<Receipt>> reader, PayoutRequest request, String receiptId)
@@ -112,13 +130,18 @@ record AdapterContract(BankProvider adapter, EventLoop loop, Duration timeout) {
     }
 
     private ReadResult.Page readPage(Consumer<Consumer<ReadResult>> read) throws Exception {
+        ReadResult result = readAfterThrottling(read);
+        verify(result instanceof ReadResult.Page, "A read must give a Page, and gave %s", result);
+        return (ReadResult.Page) result;
+    }
+
+    private ReadResult readAfterThrottling(Consumer<Consumer<ReadResult>> read) throws Exception {
         ReadResult result = callAdapter(read);
         if (result instanceof ReadResult.Throttled(long retryAfterMs)) {
             Thread.sleep(Math.clamp(retryAfterMs, 1_000, timeout.toMillis()));
             result = callAdapter(read);
         }
-        verify(result instanceof ReadResult.Page, "A read must give a Page, and gave %s", result);
-        return (ReadResult.Page) result;
+        return result;
     }
 
     private <R> R callAdapter(Consumer<Consumer<R>> call) throws Exception {

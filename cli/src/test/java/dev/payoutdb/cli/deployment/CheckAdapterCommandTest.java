@@ -1,8 +1,10 @@
 package dev.payoutdb.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.payoutdb.cli.CommandRun;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
@@ -44,7 +46,7 @@ class CheckAdapterCommandTest {
             delimiter = '|',
             value = {
                 "final class|final class",
-                "reply.path(\"next_cursor\").asText(\"\")|null",
+                "return page;|return new ReadResult.Page(page.receipts(), null);",
                 "loop.execute(() -> onResult.accept(result));|onResult.accept(result); onResult.accept(null);"
             })
     void acceptsExampleAndHarmlessDeviations(String original, String replacement) throws IOException {
@@ -52,19 +54,21 @@ class CheckAdapterCommandTest {
                         .expectExit(0)
                         .output()
                         .lines())
-                .hasSize(4);
+                .hasSize(5);
     }
 
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
-                "System.nanoTime() - deadlineNanos >= 0|false|must give NotWritten",
+                "return new SubmitResult.NotWritten(\"The deadline has passed\");|connection = openConnection(\"/v1/submissions\", json.length);|must give NotWritten",
                 ".clearMetadata()|.setIdempotencyKey(request.getIdempotencyKey().substring(0, 35))|has changed the key",
                 ".clearMetadata()|.setAmountMinor(100)|another account, amount",
                 "cursor.isEmpty() ?|cursor.charAt(0) == 0 ?|Failed[reason=The adapter failed: java.lang.StringIndexOutOfBounds",
                 "(deadlineNanos - loop.nanoTime())|bodies.get(9).size()|Unknown[reason=The adapter failed",
-                "parseReceipts(reply, listField),|null,|Failed[reason=The adapter failed"
+                "return page;|return listField.equals(\"data\") ? new ReadResult.Page(null, null) : page;|Failed[reason=The adapter failed",
+                "return ReadResult.Failed.CURSOR_REJECTED;|return new ReadResult.Failed(\"expired\");|unknown cursor",
+                "return ReadResult.Failed.CURSOR_REJECTED;|return new ReadResult.Page(List.of(), null);|unknown cursor"
             })
     void namesDefect(String original, String replacement, String expectedMessage) throws IOException {
         assertThat(checkAdapter(original, replacement, "{}").expectExit(1).errorOutput())
@@ -82,10 +86,13 @@ class CheckAdapterCommandTest {
     @Test
     void exampleReadsEveryLookupPageOnItsOwnConnectionAndReportsRejectedCursor() throws Exception {
         String receipt =
-                "{'idempotency_key': 'k', 'account_id': 'w', 'amount_minor': 1, 'currency': 'USD', 'receipt_id': 'r', 'result': 'paid'}";
+                "{'idempotency_key': 'k', 'account_id': 'w', 'amount_minor': 1, 'currency': 'USD', 'receipt_id': 'r', 'result': 'paid', 'reference': 'Zo\u00c3'}";
+        String returnWithoutEcho = "{'receipt_id': 's', 'result': 'returned', 'returned_receipt_id': 'r'}";
         // These replies do not say that their connections will not be read again.
         List<String> replies = List.of(
-                "200 {'receipts': [], 'next_cursor': 'second'}", "200 {'receipts': [" + receipt + "]}", "410 {}");
+                "200 {'receipts': [], 'next_cursor': 'second'}",
+                "200 {'receipts': [" + receipt + ", " + returnWithoutEcho + "]}",
+                "410 {}");
         AtomicBoolean runsTasks = new AtomicBoolean();
         EventLoop loop = (EventLoop) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {EventLoop.class}, (_, _, arguments) -> {
@@ -125,12 +132,14 @@ class CheckAdapterCommandTest {
                 String body = reply.substring(4).replace('\'', '"');
                 sockets.getLast()
                         .getOutputStream()
-                        .write("HTTP/1.1 %.3s X\r\nContent-Length: %d\r\n\r\n%s"
+                        .write("HTTP/1.1 %.3s X\r\nMax-Receipt-Lag-Ms: 600000\r\nContent-Length: %d\r\n\r\n%s"
                                 .formatted(reply, body.length(), body)
-                                .getBytes(StandardCharsets.UTF_8));
+                                .getBytes(StandardCharsets.ISO_8859_1));
             }
             assertThat(((ReadResult.Page) lookup.get(30, TimeUnit.SECONDS)).receipts())
-                    .hasSize(1);
+                    .extracting(Receipt::getIdempotencyKey, Receipt::getReturnedReceiptId, Receipt::getLacksAmount)
+                    .containsExactly(tuple("k", "", false), tuple("", "r", true));
+            assertThat(adapter.findReceiptLagBoundMs()).hasValue(600_000);
             assertThat(log.get(30, TimeUnit.SECONDS)).isEqualTo(ReadResult.Failed.CURSOR_REJECTED);
         } finally {
             for (Socket socket : sockets) {
