@@ -98,7 +98,7 @@ final class ManifestRegistration {
                 return Optional.empty();
             }
         }
-        if (areAllKeysKnown && restoresLostManifest(manifest) && !addKeySet(manifest.version())) {
+        if (areAllKeysKnown && restoresLostManifest(manifest) && !addKeySet(manifest.version(), digest, keyCount)) {
             return Optional.empty();
         }
         // The digest also covers a key whose shard is unavailable now.
