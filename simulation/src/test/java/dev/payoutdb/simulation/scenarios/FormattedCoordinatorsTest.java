@@ -142,6 +142,23 @@ class FormattedCoordinatorsTest extends ForcedScenario {
     }
 
     @SeededTest
+    void switchesOverAtTheSecondRequestWhileTheAbandonedWitnessesAreSilent(long seed) {
+        String key = forceFailoverAndWrite(seed);
+        formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
+        // It forgets the coordinators' earlier record.
+        restart(westReplica);
+        cluster.runFor(OBSERVATION_MS);
+
+        awaitPromotionAfter(() -> {
+            operator.switchOver(0, westReplica.getName());
+            cluster.runFor(15_000);
+            operator.switchOver(0, westReplica.getName());
+        });
+
+        assertForcedHistoryContinues(key);
+    }
+
+    @SeededTest
     void failsOverOnTheSpareWitnessesWithoutASecondForce(long seed) {
         String key = forceFailoverAndWrite(seed);
         formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));

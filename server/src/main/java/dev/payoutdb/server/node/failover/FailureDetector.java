@@ -39,6 +39,8 @@ public final class FailureDetector {
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
     private static final long PREPARATION_LIFETIME_MS = 500;
+    /** The wait for silent witness groups outlasts a switchover's attempt, so the survey goes on for a later one. */
+    private static final long GROUP_SURVEY_LIFETIME_MS = 300_000;
     /** How long a witness's notice keeps the survey running. By then the follower suspects a dead primary by itself. */
     private static final long NOTICE_LIFETIME_MS = 500;
 
@@ -81,6 +83,7 @@ public final class FailureDetector {
     private @Nullable PromotionPlan requestedPlan;
     private long requestDeadlineMs;
     private long preparedAtMs = ShardContext.NEVER_MS;
+    private long groupsAwaitedAtMs = ShardContext.NEVER_MS;
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
@@ -173,7 +176,8 @@ public final class FailureDetector {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
         if (survey.hasCurrentRecord() && !survey.listAwaitedGroups().isEmpty()) {
-            return Optional.of("it cannot tell yet which witness group is in use");
+            groupsAwaitedAtMs = preparedAtMs;
+            return Optional.of("it cannot tell yet which witness group is in use, so try again in 15 s");
         }
         if (survey.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
@@ -187,7 +191,8 @@ public final class FailureDetector {
     }
 
     private boolean isPreparing() {
-        return context.getMonotonicMs() - preparedAtMs <= PREPARATION_LIFETIME_MS;
+        return context.getMonotonicMs() - preparedAtMs <= PREPARATION_LIFETIME_MS
+                || context.getMonotonicMs() - groupsAwaitedAtMs <= GROUP_SURVEY_LIFETIME_MS;
     }
 
     /** Starts no further candidacy, because the process is about to stop. */
