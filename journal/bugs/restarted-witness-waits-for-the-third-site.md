@@ -12,6 +12,7 @@ Only the first incarnation that asks gets the promises, and only with the same s
 **What remains, and why.** If the witness crashes, or its coordinator restarts after it has stopped, it waits. Nothing that it can reach tells that case from this one: east was cut off, west and the third site took an epoch and committed in it,
 the third site went down, and west's coordinator and witness came back from old disks. East then knows nothing, the west processes have forgotten, and serving would let the old primary commit over acknowledged payouts.
 Letting the running witness vouch for the restarted coordinator was considered. It fails if a seal that was delayed across that restart arrives afterwards.
+Storing each promise in two coordinators' memory before it is made would close that gap, at one more round trip in every failover. It was not built, because it cannot help when the coordinator restarts with the witness, as in a power cut.
 
 **Cost.** A witness's stop takes up to 500 ms longer while a coordinator is down.
 

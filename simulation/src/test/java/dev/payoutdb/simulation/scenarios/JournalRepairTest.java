@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -94,6 +95,33 @@ class JournalRepairTest extends Scenario {
         assertNoPromotion();
         awaitPromotionAfter(isolation::remove);
         assertListedAndPaid(keys);
+    }
+
+    @SeededTest
+    void losesNothingWhenDamageInAWitnessesLastWritePassesAsATornWrite(long seed) {
+        start(seed);
+        PacketFilter lag = dropAppendsToWest();
+        writeUnsentGap(0);
+        String key = writePayout();
+        Machine central = getWitness(Site.CENTRAL);
+        central.crash();
+        getWitness(Site.EAST).crash();
+        firstPrimary.destroy();
+        lag.remove();
+        flipBit(central, key);
+        List<Packet> statuses = recordPackets(matchFrom(central, MessageCase.WITNESS_STATUS));
+
+        central.start();
+        assertNoPromotion();
+        assertThat(statuses).isNotEmpty().allSatisfy(packet -> {
+            WitnessStatus status = packet.envelope().getWitnessStatus();
+            assertThat(status.getEmptySinceReadmission()).isFalse();
+            assertThat(status.getLog().getEndPosition())
+                    .isLessThan(getChunk(key).getFirstPosition());
+        });
+
+        awaitPromotionAfter(getWitness(Site.EAST)::start);
+        assertListedAndPaid(List.of(key));
     }
 
     @SeededTest

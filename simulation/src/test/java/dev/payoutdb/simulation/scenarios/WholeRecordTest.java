@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -75,6 +76,39 @@ class WholeRecordTest extends Scenario {
         runUntil("the central witness is readmitted", () -> !readmissions.isEmpty());
         getWitness(Site.EAST).destroy();
         assertRecoveredAndPaid(stall, keys);
+    }
+
+    @SeededTest
+    void keepsTheLastBodiesAtAWitnessThatAForcedEpochAdmitsBeforeItsSearch(long seed) {
+        start(
+                seed,
+                config.set(Setting.REMOTE_BODIES_ENABLED, 0)
+                        .set(Setting.WITNESS_RETENTION_POSITIONS, 0)
+                        .set(Setting.NODE_RETENTION_POSITIONS, 0)
+                        .set(Setting.STATE_FLUSH_POSITIONS, 1));
+        PacketFilter stall = beginUnsentGap();
+        List<String> keys = writePayouts(2);
+        getWitness(Site.EAST).crash();
+        awaitPromotionAfter(firstPrimary::destroy);
+        stall.remove();
+        setRemoteBodiesEnabled(true);
+        firstPrimary.start();
+        awaitPromotionAfter(() -> operator.forceFailover(westReplica, ClusterConfig.MAIN_WITNESS_GROUP));
+        setBankConnected(true);
+        operator.confirmFence(0, getModel().getEpoch());
+        PacketFilter bodyReads = network.dropPackets(Scenario::isBodyRead);
+
+        getWitness(Site.EAST).start();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(westReplica.getNode().getStatus().getPrimaryStatus().getWitnessesList())
+                .allMatch(PeerHealth::getReadmitted);
+        assertThat(westReplica.getNode().getState().getHeader().getUnresolvedCount())
+                .isEqualTo(keys.size());
+
+        bodyReads.remove();
+        runUntil(
+                "the bodies are recovered",
+                () -> westReplica.getNode().getState().getHeader().getUnresolvedCount() == 0);
     }
 
     @SeededTest
