@@ -104,7 +104,7 @@ final class Primary implements NodeRole, WitnessRetention {
         state = context.getState();
         quorum = new WitnessQuorum(context, scope, leadership, this);
         commitLog = new CommitLog(context, scope, quorum, leadership.getEpoch());
-        followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat);
+        followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow);
         appender = new PayoutAppender(state, commitLog);
         writes = new WriteHandler(context, scope, commitLog, appender);
         writePacer = new WritePacer(context, scope, this::handleWrites);

@@ -19,6 +19,7 @@ import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.health.SlownessWindow;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -51,6 +52,8 @@ public final class WitnessQuorum {
 
     /** A periodic task may run this late on an idle loop. */
     private static final long MAX_TICK_LATENESS_MS = 25;
+    /** An fsync's callback waits for a few turns of the loop, each about as long as the lateness of a periodic task. */
+    private static final int LOOP_TURNS_PER_SYNC = 8;
 
     private final ShardContext context;
     private final Scope scope;
@@ -89,6 +92,7 @@ public final class WitnessQuorum {
     private int heartbeatDurationMs;
     private int fastestHeartbeatMs = Integer.MAX_VALUE;
     private long lastRoundAtMs;
+    private final SlownessWindow diskSlowness = new SlownessWindow();
 
     public WitnessQuorum(ShardContext context, Scope scope, Leadership leadership, WitnessRetention retention) {
         this.context = context;
@@ -254,6 +258,11 @@ public final class WitnessQuorum {
     /** Returns the time since a heartbeat last completed. */
     public long getSilenceMs() {
         return context.getMonotonicMs() - lastHeartbeatAtMs;
+    }
+
+    /** Returns whether this node's own fsyncs make its commits slow. */
+    public boolean isDiskSlow() {
+        return diskSlowness.isSlow();
     }
 
     public long countFencedWitnesses() {
@@ -457,6 +466,12 @@ public final class WitnessQuorum {
             context.getLog().markCommitted(committedAtLastHeartbeat);
             context.logStore().sync(scope.guard(() -> {
                 heartbeatSynced = true;
+                long syncedAtMs = context.getMonotonicMs();
+                long loopDelayMs = Math.max(nowMs - dueAtMs, syncedAtMs - nextHeartbeatDueAtMs);
+                diskSlowness.addSample(
+                        syncedAtMs,
+                        syncedAtMs - nowMs - LOOP_TURNS_PER_SYNC * loopDelayMs
+                                > context.getSetting(Setting.SLOW_COMMIT_MS));
                 completeHeartbeat();
             }));
         }

@@ -128,8 +128,12 @@ public final class DegradationDetector {
         if (nowMs - state.reportedAtMs > REPORT_RETENTION_MS) {
             status = Degradation.getDefaultInstance();
         }
-        PrimaryExamination examination =
-                new PrimaryExamination(context, host.findPrimary().orElseThrow(), announcement, probe);
+        PrimaryExamination examination = new PrimaryExamination(
+                context,
+                host.findPrimary().orElseThrow(),
+                announcement,
+                probe,
+                nowMs - state.awaitedSinceMs > MAX_SWITCHOVER_LAG_MS);
         eligibleAtMs = examination.findIneligibility().isEmpty() && !examination.isFollowerSlower()
                 ? nowMs
                 : ShardContext.NEVER_MS;
@@ -202,7 +206,7 @@ public final class DegradationDetector {
                 .setActor(context.getName())
                 .setReason(diagnosis.description())
                 .build();
-        boolean lags = nowMs - state.awaitedSinceMs > MAX_SWITCHOVER_LAG_MS;
+        boolean lags = examination.isFollowerLagging();
         if (!lags && nowMs >= state.nextSwitchoverAtMs) {
             LOG.warn("Asking primary={} for a switchover: {}", examination.primary(), diagnosis.description());
             state.switchoverRequestedAtMs = nowMs;

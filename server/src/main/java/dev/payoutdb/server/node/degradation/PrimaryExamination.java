@@ -16,7 +16,12 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The rules by which a follower judges the primary and itself at one instant. See journal/degraded-primaries.md. */
-record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncement announcement, CommitProbe probe) {
+record PrimaryExamination(
+        ShardContext context,
+        String primary,
+        PrimaryAnnouncement announcement,
+        CommitProbe probe,
+        boolean isFollowerLagging) {
 
     /** TCP's third retransmission ends an outage of just under 1 s only after 1.4 s and three round trips. */
     private static final long MIN_UNREACHABLE_MS = 2_000;
@@ -161,8 +166,11 @@ record PrimaryExamination(ShardContext context, String primary, PrimaryAnnouncem
         }
         long othersMs = getWitnessedValue(HeartbeatStatistics::getOtherShardsDurationMs);
         String shardBlocker = "";
-        if (probe.getStatuses().stream()
-                .anyMatch(status -> status.getHeartbeats().getHot())) {
+        // A follower that keeps up writes the same load, so its fast disk shows that the primary's is faulty.
+        boolean hasFaultyDisk = announcement.getHealth().getDiskSlow() && !isFollowerLagging;
+        if (!hasFaultyDisk
+                && probe.getStatuses().stream()
+                        .anyMatch(status -> status.getHeartbeats().getHot())) {
             shardBlocker = "the load would slow another node too";
         } else if (othersMs > context.getSetting(Setting.SLOW_COMMIT_MS) / 2 || durationMs < SLOW_FACTOR * othersMs) {
             shardBlocker = "most other shards are slow too";

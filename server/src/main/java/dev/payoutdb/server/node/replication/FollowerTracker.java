@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -40,6 +41,7 @@ public final class FollowerTracker {
     private final Scope scope;
     private final Leadership leadership;
     private final LongSupplier completedHeartbeat;
+    private final BooleanSupplier isDiskSlow;
     private final QuarantineTimer quarantine;
     private final Map<String, Progress> followers = new HashMap<>();
     /** For each follower, the oldest observation that it may not have reached yet. */
@@ -50,12 +52,18 @@ public final class FollowerTracker {
     private long replicatedPosition;
     private long slowestPosition;
 
-    public FollowerTracker(ShardContext context, Scope scope, Leadership leadership, LongSupplier completedHeartbeat) {
+    public FollowerTracker(
+            ShardContext context,
+            Scope scope,
+            Leadership leadership,
+            LongSupplier completedHeartbeat,
+            BooleanSupplier isDiskSlow) {
         quarantine = new QuarantineTimer(context);
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;
         this.completedHeartbeat = completedHeartbeat;
+        this.isDiskSlow = isDiskSlow;
         startedAtMs = context.getMonotonicMs();
     }
 
@@ -114,6 +122,7 @@ public final class FollowerTracker {
                 .addAllEligibleNodes(peers.stream().filter(this::isEligible).toList())
                 .addAllQuarantinedNodes(
                         peers.stream().filter(quarantine::isQuarantined).toList())
+                .setDiskSlow(isDiskSlow.getAsBoolean())
                 .setBackoffMs(quarantine.getBackoffMs())
                 .setCommittedPosition(context.getLog().getCommittedPosition())
                 .setManualSignOff(context.getTopology().isManualSignOff())
