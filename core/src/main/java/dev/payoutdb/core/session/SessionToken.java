@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,26 +25,27 @@ import org.jspecify.annotations.Nullable;
  * have discarded it. So {@link #merge} keeps one entry for each epoch of a shard, and only {@link #advance}, whose
  * caller holds a node's verdict, reduces them to one.
  *
- * <p>The text is unpadded base64url of: a version byte, 8 bytes of the cluster ID's hash, three varints for each entry
- * (shard minus the preceding entry's shard, epoch, position), and a CRC-32C. The checksum detects damage, not forgery.
+ * <p>The text is unpadded base64url of: a version byte, 8 bytes of the cluster ID's hash, four varints for each entry
+ * (shard minus the preceding entry's shard, epoch, position, origin fingerprint), and a CRC-32C. Version 1 has no fingerprints. The checksum detects damage, not forgery.
  * A forged token can only delay or fail the requests that carry it.
  */
 public final class SessionToken {
-    /** The longest accepted text. A token that covers 400 shards has under 4,500 characters. */
+    /** The longest accepted text. A token that covers 400 shards has under 6,000 characters. */
     public static final int MAX_TEXT_LENGTH = 16_384;
 
     /** Each query carries its shard's entries, so their number multiplies the work of a bulk lookup. */
     private static final int MAX_EPOCHS_PER_SHARD = 32;
 
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final int CHECKSUM_BYTES = Integer.BYTES;
     private static final int EPOCH = 1;
     private static final int POSITION = 2;
-    private static final int STRIDE = 3;
+    private static final int ORIGIN = 3;
+    private static final int STRIDE = 4;
 
     private final long clusterHash;
-    /** Triples of shard, epoch and position, sorted by shard and then by epoch. */
+    /** Tuples of shard, epoch, position and origin fingerprint, sorted by shard and then by epoch. */
     private final long[] entries;
     /** Computed on first use. A race computes it twice. */
     private @Nullable String text;
@@ -92,7 +92,7 @@ public final class SessionToken {
         if (checksumOffset < HEADER_BYTES || buffer.getInt(checksumOffset) != computeChecksum(bytes, checksumOffset)) {
             throw new InvalidTokenException("The session token is damaged: its checksum does not match.");
         }
-        if (bytes[0] != VERSION) {
+        if (bytes[0] < 1 || bytes[0] > VERSION) {
             throw new InvalidTokenException(
                     "The session token has version=%d; expected version=%d.".formatted(bytes[0], VERSION));
         }
@@ -103,11 +103,12 @@ public final class SessionToken {
     }
 
     private static long[] decodeEntries(byte[] bytes, int length, int shardCount) throws InvalidTokenException {
+        boolean hasOrigins = bytes[0] > 1;
         int varintCount = 0;
         for (int index = HEADER_BYTES; index < HEADER_BYTES + length; index++) {
             varintCount += bytes[index] >= 0 ? 1 : 0;
         }
-        long[] entries = new long[varintCount / STRIDE * STRIDE];
+        long[] entries = new long[varintCount / (hasOrigins ? STRIDE : ORIGIN) * STRIDE];
         CodedInputStream input = CodedInputStream.newInstance(bytes, HEADER_BYTES, length);
         boolean valid = true;
         try {
@@ -117,15 +118,19 @@ public final class SessionToken {
                 long shardDelta = input.readUInt64();
                 long epoch = input.readUInt64();
                 long position = input.readUInt64();
+                long origin = hasOrigins ? input.readUInt64() : 0;
                 valid = shardDelta >= 0
                         && shardDelta < shardCount - shard
                         && epoch > (shardDelta == 0 ? previousEpoch : 0)
-                        && position > 0;
+                        && position > 0
+                        && origin >= 0
+                        && origin <= Integer.MAX_VALUE;
                 shard += shardDelta;
                 previousEpoch = epoch;
                 entries[offset] = shard;
                 entries[offset + EPOCH] = epoch;
                 entries[offset + POSITION] = position;
+                entries[offset + ORIGIN] = origin;
             }
             valid = valid && input.isAtEnd();
         } catch (IOException e) {
@@ -190,16 +195,25 @@ public final class SessionToken {
         }
         List<LogPoint> points = new ArrayList<>(1);
         for (int offset = start; offset < entries.length && entries[offset] == shard; offset += STRIDE) {
-            points.add(Protos.createPoint(entries[offset + EPOCH], entries[offset + POSITION]));
+            points.add(LogPoint.newBuilder()
+                    .setEpoch(entries[offset + EPOCH])
+                    .setPosition(entries[offset + POSITION])
+                    .setOriginFingerprint((int) entries[offset + ORIGIN])
+                    .build());
         }
         return points;
+    }
+
+    /** As {@link #advance(int, long, long, int)}, for a record whose shard's origin fingerprint is unknown. */
+    public SessionToken advance(int shard, long epoch, long position) {
+        return advance(shard, epoch, position, 0);
     }
 
     /**
      * Returns this token after a reply showed the record {@code (epoch, position)} of {@code shard}. The node that
      * replied must have confirmed that all of {@link #getPoints} are in its log. Position 0 stands for no record.
      */
-    public SessionToken advance(int shard, long epoch, long position) {
+    public SessionToken advance(int shard, long epoch, long position, int originFingerprint) {
         checkArgument(shard >= 0, "shard must be >= 0, was %s", shard);
         checkArgument(position == 0 || (epoch > 0 && position > 0), "Invalid epoch=%s position=%s", epoch, position);
         int start = findOffset(shard);
@@ -217,6 +231,7 @@ public final class SessionToken {
         advanced[start] = shard;
         advanced[start + EPOCH] = newer ? epoch : entries[last + EPOCH];
         advanced[start + POSITION] = newer ? position : entries[last + POSITION];
+        advanced[start + ORIGIN] = newer ? originFingerprint : entries[last + ORIGIN];
         System.arraycopy(entries, end, advanced, start + STRIDE, entries.length - end);
         return new SessionToken(clusterHash, advanced, null);
     }
@@ -234,7 +249,9 @@ public final class SessionToken {
                     : right == other.entries.length
                             ? -1
                             : Arrays.compare(entries, left, left + POSITION, other.entries, right, right + POSITION);
-            boolean takeLeft = order < 0 || (order == 0 && entries[left + POSITION] >= other.entries[right + POSITION]);
+            boolean takeLeft = order < 0
+                    || (order == 0
+                            && Arrays.compare(entries, left, left + STRIDE, other.entries, right, right + STRIDE) >= 0);
             System.arraycopy(takeLeft ? entries : other.entries, takeLeft ? left : right, merged, length, STRIDE);
             length += STRIDE;
             left += order <= 0 ? STRIDE : 0;

@@ -29,7 +29,8 @@ class SessionTokenTest {
         SessionToken token = EMPTY;
         for (int count = random.nextInt(30); count > 0; count--) {
             long position = 1 + (random.nextLong(Long.MAX_VALUE - 1) >> random.nextInt(63));
-            token = token.merge(EMPTY.advance(random.nextInt(SHARD_COUNT) / 20 * 20, random.nextLong(1, 4), position));
+            token = token.merge(EMPTY.advance(
+                    random.nextInt(SHARD_COUNT) / 20 * 20, random.nextLong(1, 4), position, random.nextInt(3)));
         }
         return token;
     }
@@ -55,15 +56,29 @@ class SessionTokenTest {
     }
 
     @Test
+    void readsVersion1WithoutOriginFingerprints() throws InvalidTokenException {
+        ByteBuffer buffer = ByteBuffer.allocate(19)
+                .put(Base64.getUrlDecoder().decode(EMPTY.encode()), 0, 9)
+                .put(0, (byte) 1)
+                .put(new byte[] {3, 1, 50, 4, 2, 60});
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.array(), 0, buffer.position());
+        String text = Base64.getUrlEncoder()
+                .encodeToString(buffer.putInt((int) checksum.getValue()).array());
+
+        assertThat(decodeToken(text)).isEqualTo(EMPTY.advance(3, 1, 50).advance(7, 2, 60));
+    }
+
+    @Test
     void staysCompact() {
         SessionToken token = EMPTY;
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
-            token = token.advance(shard, 100, 30_000_000_000L);
+            token = token.advance(shard, 100, 30_000_000_000L, (1 << 21) - 1);
             if (shard == 39) {
-                assertThat(token.encode()).hasSizeLessThan(400);
+                assertThat(token.encode()).hasSizeLessThan(560);
             }
         }
-        assertThat(token.encode()).hasSizeLessThan(4_500);
+        assertThat(token.encode()).hasSizeLessThan(6_000);
     }
 
     @Test
@@ -140,7 +155,8 @@ class SessionTokenTest {
                 SessionToken rebuilt = EMPTY;
                 for (int shard = 0; shard < SHARD_COUNT; shard++) {
                     for (LogPoint point : token.getPoints(shard)) {
-                        rebuilt = rebuilt.merge(EMPTY.advance(shard, point.getEpoch(), point.getPosition()));
+                        rebuilt = rebuilt.merge(EMPTY.advance(
+                                shard, point.getEpoch(), point.getPosition(), point.getOriginFingerprint()));
                     }
                 }
                 assertThat(rebuilt).isEqualTo(token);

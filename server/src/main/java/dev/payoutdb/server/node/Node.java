@@ -420,6 +420,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 .setEpoch(getKnownEpoch())
                 .setPrimary(knowsPrimary ? findPrimary().orElse("") : "")
                 .setApplied(context.getState().getApplied())
+                .setOriginFingerprint(context.getState().getOriginFingerprint())
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
         if (status.getRole() == NodeStatus.Role.CANDIDATE) {
             status.setCandidateEpoch(ownEpoch);

@@ -188,14 +188,14 @@ final class BatchWrite {
         }
         switch (result.getOutcome()) {
             case CREATED, REPLAYED -> {
-                showPayout(write, result.getPayout(), nodeName);
+                showPayout(write, result, nodeName);
                 // The primary answers this router's own resend with a replay too.
                 boolean replayed = result.getOutcome() == WriteResult.Outcome.REPLAYED
                         && result.getPayout().getEvidence().getSubmissionId() != write.submissionId;
                 finishWrite(write, new Result.Success<>(new WrittenPayout(result.getPayout(), replayed)));
             }
             case CONFLICT -> {
-                showPayout(write, result.getPayout(), nodeName);
+                showPayout(write, result, nodeName);
                 finishWrite(
                         write,
                         new Result.Failure<>(
@@ -234,8 +234,10 @@ final class BatchWrite {
         }
     }
 
-    private void showPayout(PendingWrite write, StoredPayout payout, String nodeName) {
-        replyToken = replyToken.advance(write.accountShard, payout.getVersionEpoch(), payout.getVersion());
+    private void showPayout(PendingWrite write, WriteResult result, String nodeName) {
+        StoredPayout payout = result.getPayout();
+        replyToken = replyToken.advance(
+                write.accountShard, payout.getVersionEpoch(), payout.getVersion(), result.getOriginFingerprint());
         servedBy = nodeName;
     }
 

@@ -11,6 +11,7 @@ import dev.payoutdb.core.topology.ShardMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one client request into shard reads, and applies the rules of tokens and staleness budgets to each. */
@@ -25,6 +26,7 @@ final class ClientRead {
     private SessionToken replyToken;
     private String servedBy = "";
     private @Nullable WholeTokenCheck tokenCheck;
+    private @Nullable Boolean hasForeignToken;
 
     ClientRead(Environment environment, ReadDispatcher dispatcher, ShardHints hints, ReadOptions options) {
         this.hints = hints;
@@ -83,7 +85,7 @@ final class ClientRead {
             if (result.getStatus() == ReadResult.Status.FOUND) {
                 hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
                 readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
-            } else if (result.getMayBeLost()) {
+            } else if (result.getMayBeLost() || hasForeignToken()) {
                 checkWholeToken(error -> callback.accept(error.<Result<StoredPayout>>map(Result.Failure::new)
                         .orElseGet(() -> createNotFound("No payout has this idempotency key."))));
             } else {
@@ -94,12 +96,25 @@ final class ClientRead {
         dispatcher.submit(read);
     }
 
+    private boolean hasForeignToken() {
+        if (hasForeignToken == null) {
+            hasForeignToken = !options.token().isEmpty()
+                    && IntStream.range(0, shardMap.shardCount()).anyMatch(this::isForeignEntry);
+        }
+        return hasForeignToken;
+    }
+
+    private boolean isForeignEntry(int shard) {
+        return dispatcher.isOfOtherOrigin(shard, options.token().getPoints(shard));
+    }
+
     /** The session may have seen the payout of a lost claim on any shard. The keys of a request share one check. */
     private void checkWholeToken(Consumer<Optional<RouterError>> callback) {
         if (tokenCheck == null) {
             tokenCheck = new WholeTokenCheck();
             for (int shard = 0; shard < shardMap.shardCount(); shard++) {
-                if (!dispatcher.isOfCurrentEpoch(shard, options.token().getPoints(shard))) {
+                if (isForeignEntry(shard)
+                        || !dispatcher.isOfCurrentEpoch(shard, options.token().getPoints(shard))) {
                     checkShardToken(shard, tokenCheck.addShard());
                 }
             }
@@ -223,10 +238,12 @@ final class ClientRead {
     /** Advances to the version of what is shown, and not to the node's position, which only that node might have. */
     private void advanceToken(int shard, ReadResult result) {
         StoredAccount account = result.getAccount();
-        replyToken = replyToken.advance(shard, account.getVersionEpoch(), account.getVersion());
+        replyToken = replyToken.advance(
+                shard, account.getVersionEpoch(), account.getVersion(), result.getOriginFingerprint());
         for (int index = 0; index < result.getPayoutsCount(); index++) {
             StoredPayout payout = result.getPayouts(index);
-            replyToken = replyToken.advance(shard, payout.getVersionEpoch(), payout.getVersion());
+            replyToken = replyToken.advance(
+                    shard, payout.getVersionEpoch(), payout.getVersion(), result.getOriginFingerprint());
         }
     }
 

@@ -38,6 +38,7 @@ final class NodeDirectory {
     private static final class ShardEntry {
         List<NodeState> nodes = List.of();
         long epoch;
+        int originFingerprint;
         String primaryName = "";
 
         @Nullable
@@ -240,6 +241,9 @@ final class NodeDirectory {
         boolean becamePrimary = status.getRole() == NodeStatus.Role.PRIMARY && !node.hasRole(NodeStatus.Role.PRIMARY);
         node.recordStatus(status, requestId, loop.nanoTime(), loop.monotonicMillis());
         ShardEntry entry = shards.get(node.shard);
+        if (status.hasPrimaryStatus()) {
+            entry.originFingerprint = status.getOriginFingerprint();
+        }
         boolean newEpoch =
                 status.getEpoch() > entry.epoch && !status.getPrimary().isEmpty();
         if (newEpoch) {
@@ -343,6 +347,11 @@ final class NodeDirectory {
     /** Returns the newest epoch of {@code shard} whose primary is known, or 0. */
     long getEpoch(int shard) {
         return shards.get(shard).epoch;
+    }
+
+    /** Returns the origin fingerprint that a primary of {@code shard} has last reported, or 0. */
+    int getOriginFingerprint(int shard) {
+        return shards.get(shard).originFingerprint;
     }
 
     @Nullable

@@ -96,7 +96,9 @@ final class ReadCache {
         }
         // Only a node knows whether a record of an earlier epoch survived.
         for (LogPoint point : read.tokenPoints) {
-            if (point.getEpoch() != result.getCurrentEpoch() || point.getPosition() > result.getCurrentPosition()) {
+            if (point.getEpoch() != result.getCurrentEpoch()
+                    || point.getPosition() > result.getCurrentPosition()
+                    || !ShardRead.matchesOrigin(point, result.getOriginFingerprint())) {
                 return false;
             }
         }

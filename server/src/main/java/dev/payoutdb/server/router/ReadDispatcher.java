@@ -113,6 +113,12 @@ final class ReadDispatcher {
                         && directory.findResponsivePrimary(shard) != null);
     }
 
+    /** Returns whether one of {@code tokenPoints} seems to be of an earlier cluster. A node has the verdict. */
+    boolean isOfOtherOrigin(int shard, List<LogPoint> tokenPoints) {
+        return !tokenPoints.stream()
+                .allMatch(point -> ShardRead.matchesOrigin(point, directory.getOriginFingerprint(shard)));
+    }
+
     void submit(ShardRead read) {
         ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, loop.nanoTime()) : null;
         if (cached != null) {

@@ -111,4 +111,11 @@ final class ShardRead {
         long limitUs = Math.min(limitMs, MAX_STALENESS_MS) * 1_000 + (nowNanos - arrivalNanos) / 1_000;
         return limitUs - Math.ceilDiv(limitUs, CLOCK_DRIFT_DIVISOR);
     }
+
+    /** Returns whether {@code originFingerprint} and that of {@code tokenPoint} are equal, or one is unknown. */
+    static boolean matchesOrigin(LogPoint tokenPoint, int originFingerprint) {
+        return tokenPoint.getOriginFingerprint() == 0
+                || originFingerprint == 0
+                || tokenPoint.getOriginFingerprint() == originFingerprint;
+    }
 }

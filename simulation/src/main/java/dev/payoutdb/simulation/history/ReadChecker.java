@@ -164,6 +164,7 @@ public final class ReadChecker {
     public boolean isLost(SessionToken token) {
         return IntStream.range(0, shardMap.shardCount())
                 .anyMatch(shard -> token.getPoints(shard).stream()
+                        .map(point -> point.toBuilder().clearOriginFingerprint().build())
                         .anyMatch(point -> monitor.getHistory(shard).isDiscarded(point)
                                 || monitor.getHistory(shard).mayBeRolledBack(point)));
     }

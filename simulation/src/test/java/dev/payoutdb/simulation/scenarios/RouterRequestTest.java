@@ -30,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a request gets when its router resends it, relays it, or meets a switchover. */
 class RouterRequestTest extends Scenario {
@@ -130,9 +129,6 @@ class RouterRequestTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A token names its cluster only by the typed cluster_id",
-            withExceptions = AssertionError.class)
     void refusesTheTokenOfAnEarlierClusterWithTheSameId() {
         start(2);
         Session rehearsal = createSession();
@@ -142,10 +138,12 @@ class RouterRequestTest extends Scenario {
         Machine router = getMachine("router-west");
         ReadOptions options = new ReadOptions(rehearsal.getToken(), NO_BUDGET);
 
-        Response<StoredPayout> response = awaitResult(onResponse ->
-                router.getLoop().runTask(() -> router.getRouter().readPayout(key, null, options, onResponse)));
+        for (String readKey : List.of(key, writePayout())) {
+            Response<StoredPayout> response = awaitResult(onResponse ->
+                    router.getLoop().runTask(() -> router.getRouter().readPayout(readKey, null, options, onResponse)));
 
-        assertError(response.result(), ErrorCode.INVALID_TOKEN);
+            assertError(response.result(), ErrorCode.INVALID_TOKEN);
+        }
     }
 
     private void cutRegionsApart() {

@@ -51,6 +51,7 @@ public final class OpenAdminRequests {
 
         public void sendReply(AdminReply.Builder reply) {
             if (requests.remove(this)) {
+                reply.setOriginFingerprint(context.getState().getOriginFingerprint());
                 context.send(router, Protos.createReply(envelope).setAdminReply(reply));
             }
         }

@@ -155,6 +155,7 @@ final class ReadEvaluator {
         if (findRows(query, result)) {
             provenTime.getStaleness(nowNanos, TimeUnit.MICROSECONDS).ifPresent(result::setStalenessUs);
             return result.setStatus(ReadResult.Status.FOUND)
+                    .setOriginFingerprint(state.getOriginFingerprint())
                     .setCurrentEpoch(state.getApplied().getEpoch())
                     .setCurrentPosition(currentPosition);
         }

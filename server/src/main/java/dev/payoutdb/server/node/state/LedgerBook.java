@@ -239,6 +239,10 @@ public final class LedgerBook {
         return classifyPoint(point, applied) instanceof TokenCheck.Invalid;
     }
 
+    int getOriginFingerprint() {
+        return epochHashes.getOriginFingerprint();
+    }
+
     public EpochHistory getEpochHistory() {
         return epochHashes.getHistory();
     }

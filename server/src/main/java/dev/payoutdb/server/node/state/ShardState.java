@@ -174,7 +174,17 @@ public final class ShardState implements StateView {
 
     @Override
     public TokenCheck checkToken(LogPoint token) {
-        return ledgers.checkToken(token, getApplied());
+        TokenCheck check = ledgers.checkToken(token, getApplied());
+        // A node that lacks the token's epoch may be of a history that a forced failover has replaced entirely.
+        boolean isForeign = token.getOriginFingerprint() != 0
+                && token.getEpoch() <= getApplied().getEpoch()
+                && token.getOriginFingerprint() != getOriginFingerprint();
+        return isForeign && !(check instanceof TokenCheck.Lost) ? new TokenCheck.Invalid() : check;
+    }
+
+    @Override
+    public int getOriginFingerprint() {
+        return ledgers.getOriginFingerprint();
     }
 
     @Override

@@ -38,6 +38,11 @@ public interface StateView {
         return false;
     }
 
+    /** Returns a hash of the shard's first epoch start, which tells this cluster from an earlier one with its ID, or 0 without one. */
+    default int getOriginFingerprint() {
+        return 0;
+    }
+
     TokenCheck checkToken(LogPoint token);
 
     @Nullable

@@ -142,7 +142,8 @@ public final class WriteHandler {
         long endPosition = commitLog.getEndPosition();
         Runnable answer = () -> {
             WriteReply.Builder reply = WriteReply.newBuilder().setStatus(WriteStatus.COMMITTED);
-            results.forEach(result -> reply.addResults(result.get()));
+            results.forEach(result ->
+                    reply.addResults(result.get().toBuilder().setOriginFingerprint(state.getOriginFingerprint())));
             completeRequest(
                     requestNumber, endPosition, Protos.createReply(request).setWriteReply(reply));
         };

@@ -89,8 +89,7 @@ public final class AdminClient {
                         shard, request.toBuilder().addAllToken(checkedPoints).build(), timeoutMs)
                 .andThen(result -> {
                     if (result.succeeded()) {
-                        recordShown(
-                                exchange, shard, checkedPoints, result.result().getApplied());
+                        recordShown(exchange, shard, checkedPoints, result.result());
                     }
                     if (isChange && isWhollyRefused(result)) {
                         exchange.recordRefusedChange();
@@ -134,12 +133,14 @@ public final class AdminClient {
     }
 
     /** An entry that a concurrent reply has added was not checked by this primary, and so must stay. */
-    private void recordShown(Exchange exchange, int shard, List<LogPoint> checkedPoints, LogPoint applied) {
+    private void recordShown(Exchange exchange, int shard, List<LogPoint> checkedPoints, AdminReply reply) {
+        LogPoint applied = reply.getApplied();
+        int origin = reply.getOriginFingerprint();
         SessionToken token = exchange.getToken();
         exchange.setToken(
                 token.getPoints(shard).equals(checkedPoints)
-                        ? token.advance(shard, applied.getEpoch(), applied.getPosition())
-                        : token.merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition())));
+                        ? token.advance(shard, applied.getEpoch(), applied.getPosition(), origin)
+                        : token.merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition(), origin)));
         router.findPrimary(shard).ifPresent(exchange::setServedBy);
     }
 
