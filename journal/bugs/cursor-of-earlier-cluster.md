@@ -13,7 +13,7 @@
 | The history ID | A restore starts a new history, and a cursor must survive a restore. |
 | A hash for each shard | With 400 shards the cursor would no longer fit in a request line. |
 
-**Still open.** A session token has the same weakness. It needs a new token format, and a check on every node that serves reads. `RouterRequestTest.refusesTheTokenOfAnEarlierClusterWithTheSameId` is expected to fail.
+A session token had [the same weakness](token-of-earlier-cluster.md).
 
 **Cost.** 5 or 6 bytes in each cursor.
 

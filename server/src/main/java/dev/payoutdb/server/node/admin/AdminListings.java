@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.hash.Hashing;
 import dev.payoutdb.core.payout.ListingPlan;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
@@ -10,7 +9,6 @@ import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.ChangeListing;
-import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReceiptLogStateOrBuilder;
@@ -222,18 +220,7 @@ public final class AdminListings {
             }
         }
         reply.setNextPosition(index)
-                .setOriginFingerprint(computeOriginFingerprint())
                 .setMoreChanges(!state.getChanges().scanChanges(index, 1).isEmpty());
-    }
-
-    private int computeOriginFingerprint() {
-        EpochStart start = state.getLedgers().getAll().iterator().next().getStart();
-        return Hashing.crc32c()
-                .newHasher()
-                .putLong(start.getHistory().getId())
-                .putLong(start.getTimeline().getDetectedAtMs())
-                .hash()
-                .asInt();
     }
 
     /** Moves a cursor back to where this log diverges from the one that it was read from, after a forced failover. */
