@@ -12,7 +12,7 @@ have changed only with the promised behavior. It also settled the tests that wer
 | `UpgradeIT` | Resumed `--all` | **Weaker**, because an upgrade that paused every shard would pass. It now requires exactly the expected shards to be paused. |
 | `WitnessSpaceTest` | Required 200 payouts before the witnesses were full, instead of 500 | **Weaker** for the two older tests, which pass with 500 and have it again. |
 | `IncidentIT` | Restored `east` instead of `central`, in an unrelated commit | **Weaker.** It now restores both. |
-| `RefusalTest.isolatesARejectedPayoutThatReturnsAfterTheLagBound` | A lag bound of 60 s instead of the default 300 s | **Weaker, and not restored.** With the default it needs 1,810 s, and its limit is 1,500 s. Each halving of the rejected request waits for the bound on an idle cluster, and a shorter wait [pays twice](bugs/lagging-lookup-after-refusal.md). |
+| `RefusalTest.isolatesARejectedPayoutThatReturnsAfterTheLagBound` | A lag bound of 60 s instead of the default 300 s | **Weaker, and not restored.** With the default it needs 1,810 s, and its limit is 1,500 s. Each rejection waits for the bound on an idle cluster, and a shorter wait [pays twice](bugs/lagging-lookup-after-refusal.md). A second case has the default bound and declared `not_processed_statuses`, within the same limit. |
 | `WitnessReplacementTest.sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness` | Restarts the replacement at its end | Changed behavior: a displaced witness counts again only after a restart. Without it, only the final check of readmissions fails. |
 | `ReadChecker` | Ignores `refusal_count` | As strict. The field is new, and no API shows it. |
 | `BackupIT` | Expects exit code 4 from a lost run's cancellation | Changed behavior, and it also checks the warning. |
@@ -22,7 +22,7 @@ have changed only with the promised behavior. It also settled the tests that wer
 | `ForcedScenario`, `OperatorRoutine`, `FailoverIT`, `OperatorCases`, `CancellationTest` | Resume after a forced sign-off | Changed behavior. `batch-before-lost-orders` checks the pause. |
 | `ReconciliationSourceTest` | Puts its uncertain payout into the gap | Changed behavior: older ones are not looked up. `EarlierOutcomeTest` covers them. |
 | `ForcedFailoverTest` | Lets the replies to a registration through | As strict. That message is new, and the survey is still held. |
-| The mock bank sends `Max-Receipt-Lag-Ms`, and simulated clusters have a bound of 1.5 s | | As strict. The bank now hides a false refusal for 1.5 s instead of 0.9 s. Only `RefusalTest` waits out the default. |
+| The mock bank sends `Max-Receipt-Lag-Ms`, and simulated clusters have a bound of 1.5 s | | **Weaker** for one unchanged test. In `detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan`, the wait for the bound outlasted the late report, so the mutant `assumption-after-reports` passed every scripted test. That test now has a bound of 0, and catches it. |
 | `FailingBankTest`, `HealthIT`, `ProviderJsonTest`, `SessionTokenTest` | | Stricter or equal. |
 | `PayrollFileTest`, `AccessCases`, the format versions, and moved helpers | | As strict. `InstructionColumnTest` has the date with a two-digit year. |
 
@@ -69,4 +69,4 @@ Each part of these fixes was removed by itself, and the named test failed.
 | [Coordinator recovery](bugs/coordinator-recovery.md) | The survivor's admission, the formatted flag, and each of the three refusals of a new order | `EnsembleAdmissionTest`, `EnsembleFilesTest`, `DeploymentCommandsTest` |
 
 `reportsADeletedTransactionLog` also failed once under an unrelated change. It deleted the logs as soon as the member was connected, which can precede the first
-transaction. It now writes first.
+transaction. It was corrected, and `CoordinatorFaultIT` has since replaced it, because a coordinator now stops at once.

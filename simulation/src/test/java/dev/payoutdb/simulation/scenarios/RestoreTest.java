@@ -243,7 +243,7 @@ class RestoreTest extends ForcedScenario {
 
     @SeededTest
     void detectsOldDisksByAFollowerThatKeptItsOwn(long seed) {
-        restoreAllButOneReplica(seed);
+        restoreAllButOneReplica(seed, new ClusterConfig());
 
         awaitRestoreEpochs();
         confirmAndSignOff();
@@ -251,7 +251,9 @@ class RestoreTest extends ForcedScenario {
 
     @SeededTest
     void detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan(long seed) {
-        restoreAllButOneReplica(seed);
+        // With a lag bound, the first scan confirms nothing, so the report would not be late.
+        restoreAllButOneReplica(
+                seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
         PacketFilter reports = network.dropPackets(matchFrom(eastReplica, MessageCase.FOLLOWER_REPORT));
         List<Packet> scanPages =
                 recordPackets(packet -> packet.envelope().getReceiptPage().hasLogCursor());
@@ -263,8 +265,8 @@ class RestoreTest extends ForcedScenario {
         confirmAndSignOff();
     }
 
-    private void restoreAllButOneReplica(long seed) {
-        start(seed);
+    private void restoreAllButOneReplica(long seed, ClusterConfig config) {
+        start(seed, config);
         ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(eastReplica)));
         awaitPromotionAfter(cluster::healAll);
         awaitSignOff();
