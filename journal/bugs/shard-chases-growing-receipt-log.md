@@ -7,7 +7,8 @@
 **Fix.** The read needs only the receipts that existed when it began, and the provider's interface cannot give that length. But the gateway knows a receipt that must follow them all:
 that of any request which it sent after the scan's first read. A scan with an ID ends at the page that has this receipt, and the periodic reads go on from there.
 
-**What remains.** A gateway that sends nothing itself has no such receipt, so a scan through it still needs the real end. Shards read through the first gateway that pulls.
+**First attempt.** Shards read through the first gateway that pulled. If another one did the sending, the scan had no such receipt, and still needed the real end. A model's review found that.
+A scan with an ID now prefers a gateway whose pulls show new answers of the bank (`FirstReadTest.endsAlthoughAnotherShardLengthensTheLogThroughAnyGateway`).
 
 **Cost.** 4 bytes for each cached receipt.
 

@@ -129,6 +129,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 bodyRecovery,
                 digests,
                 outbox::isPulling,
+                outbox::isSending,
                 configuration::isCurrent);
         switchover = new Switchover(context, scope, commitLog, followers, outbox);
         automaticSwitchovers = new AutomaticSwitchovers(context, scope, switchover, followers, quorum);

@@ -8,8 +8,10 @@ import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,25 @@ class FirstReadTest extends Scenario {
         cluster.runFor(OBSERVATION_MS);
 
         assertPaidOnceAfterTheLag(write(createSession(), request));
+    }
+
+    @Test
+    void endsAlthoughAnotherShardLengthensTheLogThroughAnyGateway() {
+        createCluster(SEED, new ClusterConfig().setShardCount(2).setBankPageSize(1));
+        PacketFilter reads = network.holdPackets(packet ->
+                packet.envelope().hasReceiptRead() && packet.envelope().getShard() == 1);
+        cluster.getMachines().forEach(Machine::start);
+        awaitSignOff();
+        writePayouts(20);
+        cluster.runFor(1_000);
+
+        reads.remove();
+
+        for (int index = 0; index < 400 && !cluster.getModel(1).areLedgersSignedOff(); index++) {
+            sendWrite(createSession(), createRequest());
+            cluster.runFor(25);
+        }
+        assertThat(cluster.getModel(1).areLedgersSignedOff()).isTrue();
     }
 
     private void setProvider(Topology topology) {

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import java.util.List;
 
@@ -102,6 +107,56 @@ class ReceiptLagTest extends ForcedScenario {
                 () -> getNewestLedger().getStart().getCause() == PromotionCause.RESTORE);
         cluster.runFor(3_000);
         finishRecoveryAtOnce(key);
+    }
+
+    @SeededTest
+    void sendsAfterAPowerCutOnceASilentRetiredBankIsRemoved(long seed) {
+        start(seed);
+        setProvider(new ProviderSpec("second", List.of(), List.of("bank")));
+        String key = writeUnsentPayout();
+        network.dropPackets(
+                packet -> packet.envelope().getReceiptRead().getProvidersList().contains("bank"));
+        restartAfterPowerCut();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(bank.findReceipt(key)).isNull();
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("receipt_log_unread");
+
+        setProvider(new ProviderSpec("second"));
+
+        awaitReceipts(List.of(key));
+    }
+
+    @SeededTest
+    void letsEitherTheCancellationOrTheBatchWinAtTheEndOfTheLagWait(long seed) {
+        start(seed, createConfig());
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(200);
+        restartAfterPowerCut();
+        cluster.runFor(LAG_MS - 1_000);
+
+        for (String key : keys) {
+            operator.cancelPayout(0, key);
+            cluster.runFor(10);
+        }
+
+        for (String key : keys) {
+            StoredPayout payout = awaitPayout(key, row -> row.getState() != PayoutState.PENDING);
+            assertThat(payout.getState())
+                    .isEqualTo(bank.findReceipt(key) == null ? PayoutState.CANCELLED : PayoutState.PAID);
+        }
+    }
+
+    private void setProvider(ProviderSpec provider) {
+        Topology topology = TopologyEdits.setProvider(cluster.getTopology(), provider);
+        cluster.getMachines().forEach(machine -> machine.setTopology(topology));
+        cluster.runFor(OBSERVATION_MS);
+    }
+
+    private void restartAfterPowerCut() {
+        cluster.getMachines().forEach(Machine::cutPower);
+        setBankConnected(true);
+        awaitPromotionAfter(() -> cluster.getMachines().forEach(Machine::start));
     }
 
     @SeededTest

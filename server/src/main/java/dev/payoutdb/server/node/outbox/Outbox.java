@@ -88,6 +88,10 @@ public final class Outbox implements StateListener {
         return pullers.listPullingGateways().contains(gateway);
     }
 
+    public boolean isSending(String gateway) {
+        return pullers.isSending(gateway);
+    }
+
     /** Holds a pull that is addressed to this epoch. */
     public void receivePull(String gateway, Envelope request) {
         Puller puller = pullers.recordPull(gateway, request.getPull());

@@ -22,6 +22,11 @@ final class Puller {
     /** When the last pull arrived that was no probe. */
     long lastPullAtMs = ShardContext.NEVER_MS;
 
+    /** The last {@code control_key} of its pulls, and when a pull first had that one. */
+    String controlKey = "";
+
+    long controlKeyChangedAtMs = ShardContext.NEVER_MS;
+
     Puller(String gateway, long incarnation) {
         this.gateway = gateway;
         this.incarnation = incarnation;

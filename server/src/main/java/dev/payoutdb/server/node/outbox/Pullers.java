@@ -18,6 +18,9 @@ final class Pullers {
     /** A gateway keeps its precedence for this long after its last pull. */
     private static final long PRECEDENCE_MS = 700;
 
+    /** A gateway counts as sending for this long after the provider's last answer to it. */
+    private static final long SENDING_MS = 2_000;
+
     private final ShardContext context;
 
     /** By incarnation. Old ones stay, so that a delayed duplicate of a pull is never used again. */
@@ -50,6 +53,10 @@ final class Pullers {
         if (isProbe(pull) || !puller.newest.getProvider().equals(pull.getProvider())) {
             // The gateway has abandoned its earlier pulls.
             puller.held.clear();
+        }
+        if (!pull.getControlKey().isEmpty() && !pull.getControlKey().equals(puller.controlKey)) {
+            puller.controlKey = pull.getControlKey();
+            puller.controlKeyChangedAtMs = context.getMonotonicMs();
         }
         puller.newest = pull;
         puller.lastPullAtMs = isProbe(pull) ? puller.lastPullAtMs : context.getMonotonicMs();
@@ -132,6 +139,13 @@ final class Pullers {
                 .map(puller -> puller.gateway)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns whether the provider has recently answered a submission of {@code gateway}, for any shard. */
+    boolean isSending(String gateway) {
+        return streamPulling()
+                .anyMatch(puller -> puller.gateway.equals(gateway)
+                        && context.getMonotonicMs() - puller.controlKeyChangedAtMs <= SENDING_MS);
     }
 
     /** Returns the newest key that {@code provider} has accepted from each pulling gateway, which may be empty. */

@@ -55,6 +55,7 @@ final class ReceiptReader {
     private final Scope scope;
     private final CommitLog commitLog;
     private final Predicate<String> isPulling;
+    private final Predicate<String> isSending;
     private int failureCount;
 
     /** The last record that the processing of receipts has appended. */
@@ -63,7 +64,13 @@ final class ReceiptReader {
     /** The value of {@link #appendedPosition} before each of the last pages. */
     private final Queue<Long> recentPagePositions = EvictingQueue.create(MAX_UNCOMMITTED_STORE_PAGES);
 
-    ReceiptReader(ShardContext context, Scope scope, CommitLog commitLog, Predicate<String> isPulling) {
+    ReceiptReader(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            Predicate<String> isPulling,
+            Predicate<String> isSending) {
+        this.isSending = isSending;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -175,7 +182,12 @@ final class ReceiptReader {
         }
 
         private void requestPage(ReceiptRead read, int attempt) {
-            String gateway = gatewaySelector.get();
+            // Such a scan can end at a receipt of the gateway's own request, although other shards lengthen the log.
+            boolean prefersSender = read.getScan().getScanId() != 0 && attempt == 1;
+            String gateway = context.getProcessNames(ProcessKind.GATEWAY).stream()
+                    .filter(name -> prefersSender && isSending.test(name))
+                    .findFirst()
+                    .orElseGet(gatewaySelector);
             boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
             long timeoutMs = read.hasStoredAfterPosition() ? Recovery.STORE_TIMEOUT_MS : providerTimeout.getTimeoutMs();
             long sentAtMs = context.getMonotonicMs();

@@ -66,6 +66,7 @@ public final class Reconciler implements StateListener {
             BodyRecovery bodyRecovery,
             GapDigests digests,
             Predicate<String> isGatewayPulling,
+            Predicate<String> isGatewaySending,
             BooleanSupplier isConfigurationCurrent) {
         this.context = context;
         this.scope = scope;
@@ -73,7 +74,7 @@ public final class Reconciler implements StateListener {
         this.commitLog = commitLog;
         this.bodyRecovery = bodyRecovery;
         state = context.getState();
-        ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling);
+        ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling, isGatewaySending);
         restoreDetector = new RestoreDetector(state, commitLog);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
         stores = new StoreCrossCheck(context, scope, reader, verifier, digests, isGatewayPulling);
