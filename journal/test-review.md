@@ -70,3 +70,21 @@ Each part of these fixes was removed by itself, and the named test failed.
 
 `reportsADeletedTransactionLog` also failed once under an unrelated change. It deleted the logs as soon as the member was connected, which can precede the first
 transaction. It was corrected, and `CoordinatorFaultIT` has since replaced it, because a coordinator now stops at once.
+
+## Older mutants
+
+100 of the 157 older mutants also ran, on several commits, above all those near the changed code. Only `assumption-after-reports` survived, as described above.
+
+## New seeds
+
+| Commit | First seed | Seeds | Failures |
+|---|---|---|---|
+| `1c7300a6` | 11,000,000 | 4,000 | None |
+| The same with the narrowed checks | 11,010,000, and 900 cold copies and forced failovers from 11,100,000 | 3,900 | None |
+| `3332f6e7` | 11,020,000 | 3,000 | None |
+| `a32115fe` | 11,030,000 | 3,000 | 1 |
+| `47c6cd08` | 11,040,000 | 2,000 | None |
+
+**Seed 11032578 is not fixed, and has no scripted test.** A node in west had not repaired its damaged state 60 s after the faults. It refused its first snapshot, which took 18 s, because the primary had not
+searched its log for bodies. The second was still advancing after 41 s, at 12 pages a second of at most 844 bytes, which is this seed's page size. No other check had failed by then, but the
+final audit did not run. The limit was left as it is.
