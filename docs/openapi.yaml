@@ -319,7 +319,8 @@ paths:
       tags: [operations]
       summary: Record that up to 10,000 failed payouts need no replacement
       description: >-
-        Not atomic. They keep their state, are no longer owed, and can no longer be replaced.
+        Not atomic. They keep their state, are no longer owed, and can no longer be replaced. A replacement that is
+        still unsent is cancelled.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
       requestBody:

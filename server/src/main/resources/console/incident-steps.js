@@ -102,8 +102,8 @@ function* listSignOffSteps(incident) {
 function* listLostOrderSteps(incident) {
   if (!incident.ledgers.some((ledger) => ledger.forced?.awaits_resume)) return;
   const text =
-    'Run the later payrolls again. Then repeat every cancellation, write-off and token revocation of that time, ' +
-    'and after them every reissue and correction file. A resume states that you have, and pays all that is still pending.';
+    'Run the later payrolls again, and repeat every cancellation, write-off, reissue and token revocation of that time, ' +
+    'all in their original order. A resume states that you have, and pays all that is still pending.';
   const action = createOperatorButton('Cancel a pay run', openLostRunDialog);
   yield { tone: 'danger', title: 'Repeat the lost orders', text, action };
 }

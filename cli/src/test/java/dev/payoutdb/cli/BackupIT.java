@@ -62,7 +62,8 @@ class BackupIT extends AbstractCommandTest {
 
     private void repeatLostCancellationAndResume() {
         assertThat(runCommand("status").output()).contains("may have lost cancellations");
-        assertThat(runCommand(0, "ledger", "show", "latest").output()).contains("repeat every cancellation");
+        assertThat(runCommand(0, "ledger", "show", "latest").output())
+                .contains("repeat every cancellation", "in their original order");
         assertThat(runCommand(4, "pay-run", "cancel", LOST_RUN, "--reason", "wrong file", "--yes")
                         .output())
                 .contains("These counts may omit rows");

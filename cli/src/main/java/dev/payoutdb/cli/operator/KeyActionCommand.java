@@ -222,7 +222,8 @@ abstract class KeyActionCommand extends OperatorCommand {
             if (error != null && List.of("not_found", "invalid_request").contains(error.code())) {
                 throw new CommandException(
                         ExitCodes.NOT_FOUND,
-                        "No payout has the key '%s'. Nothing was changed.".formatted(idempotencyKeys.get(index)));
+                        "No payout has the key '%s'. Nothing was changed. If a restore or a forced failover has lost it, submit it again and then repeat this command, before you resume the outbox."
+                                .formatted(idempotencyKeys.get(index)));
             }
             // One unavailable shard must not keep the other payouts from being cancelled.
             boolean isShardUnavailable = error != null && error.isTransient() && !error.isUnanswered();

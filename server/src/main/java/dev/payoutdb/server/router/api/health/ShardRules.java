@@ -102,7 +102,7 @@ final class ShardRules {
                         shard,
                         "outbox_paused",
                         "Nothing is paid, because a restore, a forced failover or an empty witness may have lost cancellations, write-offs and pauses.",
-                        "Run the later payrolls again, repeat those orders, and then the reissues and corrections. A resume states that you have, and pays all that is pending. See docs/backups.md.");
+                        "Repeat the later payrolls, those orders and the reissues, all in their original order. A resume states that you have, and pays all that is pending. See docs/backups.md.");
             } else if (status.getOutboxPaused()) {
                 addProblem(
                         shard,
