@@ -25,7 +25,7 @@ All 4,006 reads found the payout that another thread had just written, and `audi
 ## Other forms of a file
 
 `pay --dry-run` read 69 rewritten forms of `examples/payroll.csv`, with other separators, line breaks, notations and damaged cells. It misread none. It refused 24 with a cause, and kept
-the other differences, which were in holders' names.
+the other differences, which were in holders' names. `cancel --file --dry-run` misread none of 67 forms of a key list.
 
 ## Settled elsewhere
 

@@ -12,4 +12,4 @@ its registration and its submission is not seen. Waiting without a limit was rej
 
 **Cost.** One more commit for each added file, and those 15 s in a run that has a missing row.
 
-**Test.** `PayRunManifestIT`, in `raceTwoFilesOfAddedRows`.
+**Test.** `PayRunManifestIT`, in `raceTwoFilesOfAddedRows`. `InputRulesIT.refusesAddedRowThatASuspendedCommandHasRecorded` is expected to fail.

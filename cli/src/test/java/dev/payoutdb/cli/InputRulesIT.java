@@ -61,6 +61,16 @@ class InputRulesIT extends AbstractCommandTest {
         runCommand(5, "pay", path, "--pay-run=january-retry");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A suspended command's recorded rows cannot be told from abandoned ones",
+            withExceptions = AssertionError.class)
+    void refusesAddedRowThatASuspendedCommandHasRecorded() throws IOException {
+        startCluster(createOptions(), "east");
+        client.openSession().openPayRun("may").registerKeys(List.of("may:00533"), false);
+        runCommand(5, "pay", writeKeylessPayroll("533,9.50,USD,011000015,777,Bo\n"), "--pay-run=may", "--add-rows");
+    }
+
     private void checkRetypedKeyAfterTheSample() throws IOException {
         String rows = createRows("janpay-%1$d,%1$05d,9.50,USD,011000015,555%1$d,Ann\n", 1_200);
         runCommand(0, "pay", writePayroll(rows + "janpay-06017x,06017,9.50,USD,011000015,123,Bo\n"));
