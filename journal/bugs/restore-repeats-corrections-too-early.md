@@ -7,7 +7,7 @@ cancellation then left those workers with nothing. A row for a written-off wage,
 
 **Cause.** A replacement depends on the orders before it, and the procedure ignored that. A write-off also lost against a replacement that was not even sent.
 
-**Fix.** A write-off stops an unsent replacement, so their order no longer matters. The procedure, `status`, `ledger show` and the console say to repeat everything in its original order. Until the resume,
+**Fix.** A write-off stops an unsent replacement, and closes a failed one, so their order no longer matters. The procedure, `status`, `ledger show` and the console say to repeat everything in its original order. Until the resume,
 the refusal to replace a pending payout says to cancel it and to repeat the request.
 
 **Correction.** My first procedure put all corrections after all orders. A second model cancelled a correction, whose repeated cancellation then got `not_found`, and it was paid. Each kind can depend on the other, so

@@ -155,7 +155,7 @@ final class PayoutActions {
         StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, payout);
         return payout.getReplacedBy().isEmpty()
                 ? "Only a declined or cancelled payout that is not written off already can be written off."
-                : "The payout has the replacement %s with state=%s, which cannot be stopped now. If that fails, write it off instead."
+                : "The payout has the replacement %s with state=%s, which may be paid or is written off already."
                         .formatted(
                                 last.getEvidence().getIdempotencyKey(),
                                 last.getState().name().toLowerCase(Locale.ROOT));

@@ -98,6 +98,8 @@ final class CancellationTransitions {
             StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, state.getPayoutView(idempotencyKey));
             if (last.getState() == PayoutState.PENDING) {
                 updater.update(last, stamp, row -> markCancelled(row.setWrittenOffBy(operator), operator));
+            } else if (!last.hasWrittenOffBy()) {
+                updater.update(last, stamp, row -> row.setWrittenOffBy(operator));
             }
         }
     }

@@ -27,10 +27,10 @@ public final class ReplacementRules {
                 .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey));
     }
 
-    /** Returns whether {@code payout} may be written off, by itself or together with its unsent replacement. */
+    /** Returns whether {@code payout} may be written off, by itself or together with its unsent or failed replacement. */
     public static boolean permitsWriteOff(ShardState state, StoredPayoutOrBuilder payout) {
-        return PayoutRules.permitsWriteOff(payout)
-                || (!payout.getReplacedBy().isEmpty() && state.isCancellable(getLastOfChain(state, payout)));
+        StoredPayoutOrBuilder last = getLastOfChain(state, payout);
+        return PayoutRules.permitsWriteOff(last) || (!payout.getReplacedBy().isEmpty() && state.isCancellable(last));
     }
 
     /** Returns the newest replacement of {@code payout}, or itself without one. */

@@ -94,6 +94,17 @@ class ReplacementRulesTest {
         assertThat(PayoutOutcomes.isOwed(state.getPayout("corrected"))).isEqualTo(isSent);
     }
 
+    @Test
+    void writesOffAReplacementThatHasAlreadyFailed() {
+        applyPayout(state, "corrected", "original");
+        loseAndResolve(state, "corrected", PayoutState.CANCELLED);
+
+        applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey("original"));
+
+        assertThat(state.getPayout("corrected").hasWrittenOffBy()).isTrue();
+        assertThat(state.getOwedTotals()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void sendsNoReissueThatTheEarlierReleaseAcceptedAgainstAnOrder(boolean isWrittenOff) {
