@@ -8,7 +8,7 @@
 
 **Fix.** While refusals are expected, a batch leaves one payout in the queue. The last payout is sent only when no batch of several payouts awaits its answer. So it
 follows any refusal, and its receipt ends the wait. The same happens in each round of the isolation. No rule of the verification changed.
-Refusals are expected if `not_processed_statuses` is set, and for a minute after one was verified. `refusal_unverified` now says that a later payout ends the wait.
+Refusals are expected if `not_processed_statuses` is set, and for a minute after a rejection was verified. At first the deferred payout verified a 429 too, which [paid twice](deferred-payout-verifies-false-429.md). `refusal_unverified` now says that a later payout ends the wait.
 
 | Option | Why not |
 |---|---|

@@ -298,15 +298,17 @@ final class BatchSender {
                     answerCount++;
                     lastAnswerAtMs = environment.loop().monotonicMillis();
                     breaker.recordAnswer(request.admission());
-                    lastAnsweredReceipt = receipts.getLast();
-                    lastAnsweredSentAtMs = request.sentAtMs();
+                    if (!request.members().stream().allMatch(Batch::isDeferred)) {
+                        lastAnsweredReceipt = receipts.getLast();
+                        lastAnsweredSentAtMs = request.sentAtMs();
+                    }
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
                 }
             }
             case SubmitResult.Throttled(long retryAfterMs) -> {
                 limiter.recordThrottledSubmission(retryAfterMs);
-                refuseBatches(request, mayBeWritten, "throttled");
+                refuseBatches(request, mayBeWritten, false, "throttled");
             }
             case SubmitResult.Rejected rejected -> {
                 LOG.warn(
@@ -347,7 +349,7 @@ final class BatchSender {
     }
 
     /** Reports a refusal to the primaries, which verify it. The refusal of an unwritten request needs no verification. */
-    private void refuseBatches(Request request, boolean mayBeWritten, String reason) {
+    private void refuseBatches(Request request, boolean mayBeWritten, boolean concernsContent, String reason) {
         if (!mayBeWritten) {
             revokeBatches(request, reason);
             return;
@@ -355,6 +357,7 @@ final class BatchSender {
         settleRequest(request);
         Refusal refusal = Refusal.newBuilder()
                 .setLookupDelayMs(getLookupDelayMs(request))
+                .setConcernsContent(concernsContent)
                 .setControlKey(getLastAnsweredKey())
                 .setRefusedAtMs(environment.loop().monotonicMillis())
                 .build();
@@ -388,7 +391,7 @@ final class BatchSender {
                 .schedule(
                         mayBeWritten ? getLookupDelayMs(request) : 0,
                         () -> isolateRejection(request, rejected, soleRejectionCount));
-        refuseBatches(request, mayBeWritten, "rejected");
+        refuseBatches(request, mayBeWritten, rejected.mayConcernOnePayout(), "rejected");
     }
 
     private void isolateRejection(Request request, SubmitResult.Rejected rejected, int soleRejectionCount) {

@@ -287,7 +287,8 @@ public final class Gateway {
                             pull.get(),
                             handover.getBatchPosition(),
                             handover.getBodiesList(),
-                            environment.loop().monotonicMillis()));
+                            environment.loop().monotonicMillis(),
+                            handover.getDeferred()));
         } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
             // A late handover. The report frees its payouts without waiting for the primary's query.
             puller.reportUnsentBatch(handover.getPull());

@@ -19,6 +19,7 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -289,6 +290,35 @@ class RefusalTest extends Scenario {
         awaitReceipts(keys);
         bank.acceptAllPayouts();
         cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
+    }
+
+    /** A request of one payout is the likeliest to overtake a large one that the bank processes despite its 429. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true"})
+    void verifiesNoThrottledRequestByADeferredPayout(int shardCount, boolean failsOver) {
+        startWithDefaultLagBound(new ClusterConfig().setShardCount(shardCount));
+        declareNotProcessedStatus();
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = IntStream.range(0, 5 * shardCount)
+                .mapToObj(index -> write(createSession(), clients.createRequest(index % shardCount, 0)))
+                .toList();
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        setBankConnected(true);
+        runUntil("the bank throttles", () -> countPath("bank.throttled") > 0);
+        bank.setFaults(BankFaults.NONE);
+        if (failsOver) {
+            setBankConnected(false);
+            cluster.runFor(1_000);
+            awaitPromotionAfter(firstPrimary::crash);
+            setBankConnected(true);
+        }
+
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(bank.getReceipts()).isNotEmpty().hasSizeLessThan(keys.size());
+        cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
+        awaitReceipts(keys);
     }
 
     private void declareNotProcessedStatus() {

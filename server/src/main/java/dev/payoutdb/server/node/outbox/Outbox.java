@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
@@ -21,7 +22,9 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -42,6 +45,13 @@ public final class Outbox implements StateListener {
 
     private final Pullers pullers;
     private final RefusalVerifier refusals;
+
+    /** The open batches of a deferred payout. Those of an earlier epoch precede every refusal that this primary observes. */
+    private final Set<Long> deferredPositions = new HashSet<>();
+
+    /** The position of the last batch, or of the log's end at the start. */
+    private long lastBatchPosition = Long.MAX_VALUE;
+
     private boolean draining;
     private boolean started;
     private int unappliedMultiPayoutBatchCount;
@@ -74,6 +84,7 @@ public final class Outbox implements StateListener {
 
     public void start() {
         started = true;
+        lastBatchPosition = commitLog.getEndPosition();
         context.listen(scope, queue);
         context.listen(scope, this);
         scope.onClose(context.environment().conditions().addSource(refusals::reportConditions)::cancel);
@@ -115,7 +126,7 @@ public final class Outbox implements StateListener {
 
     @Override
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
-        refusals.observeClosedBatch(batch, outcome);
+        refusals.observeClosedBatch(batch, outcome, deferredPositions.remove(outcome.getBatchPosition()));
     }
 
     /** Lets batches share the commit of the sign-off, which the log has just before them, and that of {@code heldPayouts}. */
@@ -156,15 +167,22 @@ public final class Outbox implements StateListener {
                 continueScanLater();
                 return;
             }
+            boolean isDeferred = keys.size() == 1 && refusals.expectsRefusals() && precedesLastBatch(keys.getFirst());
             if (defersLastPayout && (keys.size() > 1 || hasUnansweredBatch())) {
                 queue.cancelReservation(keys.removeLast());
                 if (keys.isEmpty()) {
                     return;
                 }
             }
-            commitBatch(puller, puller.held.removeFirst(), keys);
+            commitBatch(puller, puller.held.removeFirst(), keys, isDeferred);
             puller = pullers.findNextSender(providerInForce.get());
         }
+    }
+
+    /** Returns whether an earlier batch could have had the payout of {@code key}. */
+    private boolean precedesLastBatch(String key) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(key);
+        return payout != null && payout.getCommitPosition() < lastBatchPosition;
     }
 
     /** Returns whether the bank may still refuse a batch of several payouts. An overdue batch delays nothing. */
@@ -183,7 +201,7 @@ public final class Outbox implements StateListener {
         }
     }
 
-    private void commitBatch(Puller puller, HeldPull held, List<String> keys) {
+    private void commitBatch(Puller puller, HeldPull held, List<String> keys, boolean isDeferred) {
         Envelope request = held.request();
         PullId pull = request.getPull().getPull();
         puller.unappliedSequences.add(pull.getSequence());
@@ -195,6 +213,10 @@ public final class Outbox implements StateListener {
                         .addAllRecorders(request.getPull().getRecordersList())
                         .setSendDeadlineMs(request.getPull().getSendDeadlineMs())
                         .addAllIdempotencyKeys(keys)));
+        lastBatchPosition = position;
+        if (isDeferred) {
+            deferredPositions.add(position);
+        }
         unappliedMultiPayoutBatchCount += keys.size() > 1 ? 1 : 0;
         commitLog.awaitApplied(position, () -> {
             unappliedMultiPayoutBatchCount -= keys.size() > 1 ? 1 : 0;
@@ -202,6 +224,9 @@ public final class Outbox implements StateListener {
             StoredBatch batch = state.getOpenBatches().get(position);
             List<String> members = batch == null ? List.of() : batch.getBatch().getIdempotencyKeysList();
             queue.release(keys, members.size());
+            if (batch == null) {
+                deferredPositions.remove(position);
+            }
             handOver(puller, held, position, members);
         });
     }
@@ -211,6 +236,7 @@ public final class Outbox implements StateListener {
         Handover.Builder handover = Handover.newBuilder()
                 .setPull(request.getPull().getPull())
                 .setBatchPosition(batchPosition)
+                .setDeferred(deferredPositions.contains(batchPosition))
                 .setHeldMs(context.getMonotonicMs() - held.receivedAtMs())
                 .setFloorSequence(computeFloor(puller, true))
                 .setReportedFloorSequence(Pullers.isProbe(request.getPull()) ? computeFloor(puller, false) : 0)

@@ -146,7 +146,7 @@ final class RefusalVerifier {
         return checks.containsKey(position);
     }
 
-    /** Returns whether the provider has {@code not_processed_statuses}, or has refused a batch recently. */
+    /** Returns whether the provider has {@code not_processed_statuses}, or has rejected the content of a batch recently. */
     boolean expectsRefusals() {
         return context.getMonotonicMs() < expectsRefusalsUntilMs
                 || !context.getTopology().getProvider().notProcessedStatuses().isEmpty();
@@ -183,10 +183,15 @@ final class RefusalVerifier {
         return isPermitted;
     }
 
-    void observeClosedBatch(OutboxBatch batch, BatchOutcome outcome) {
+    /**
+     * A deferred payout easily overtakes a large request that a throttling proxy gave up on. So it verifies only the bank's
+     * own rejection of a request's content. See journal/bugs/deferred-payout-verifies-false-429.md.
+     */
+    void observeClosedBatch(OutboxBatch batch, BatchOutcome outcome, boolean isDeferred) {
         for (Check check : checks.values()) {
             if (outcome.getReceiptsCount() > 0
                     && outcome.getBatchPosition() > check.observedPosition
+                    && (!isDeferred || check.stored.getRefusal().getConcernsContent())
                     && batch.getProvider().equals(check.stored.getBatch().getProvider())) {
                 check.visibility.offerLaterKey(outcome.getReceipts(0).getIdempotencyKey());
             }
@@ -280,7 +285,9 @@ final class RefusalVerifier {
                                 areRefusalsTrusted() ? nowMs + delayMs : nowMs));
             }
         });
-        expectsRefusalsUntilMs = checks.isEmpty() ? expectsRefusalsUntilMs : nowMs + REFUSAL_EXPECTATION_MS;
+        if (checks.values().stream().anyMatch(check -> check.stored.getRefusal().getConcernsContent())) {
+            expectsRefusalsUntilMs = nowMs + REFUSAL_EXPECTATION_MS;
+        }
         if (roundRunning || !state.getLedgers().isHistoryComplete()) {
             return;
         }
