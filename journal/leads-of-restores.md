@@ -2,7 +2,7 @@
 
 ## Limits that stay
 
-Each proof names two situations that the cluster cannot tell apart, and that need opposite actions. The first four have a test that is expected to fail.
+Each proof names two situations that the cluster cannot tell apart, and that need opposite actions. Each has a test that is expected to fail.
 
 | Limit | Why no fix exists | What was tried or considered |
 |---|---|---|
@@ -12,6 +12,8 @@ Each proof names two situations that the cluster cannot tell apart, and that nee
 | An unresolved entry of 0.3.0 had `metadata` | Its only hash covers the metadata, which no receipt has. So a receipt with the right bank numbers and one with others both fail to match. The other cases of `PaymentHashTest` require a refusal of the second. | [Counting it as paid](bugs/old-entry-contradicts-its-receipt.md) would hide a wrong destination. `uncertain` is true, and the rerun of the payroll settles it. |
 | A restore or a forced failover loses acknowledged, unsent payouts | Both begin when every synchronous copy is gone. What survives is the same whether or not the payout was submitted. | Only a further synchronous copy helps, which is what the witness in a third site is. Archiving the log between backups would shorten the range without closing it. The ledger is marked incomplete, and the outbox waits for the rerun. |
 | Snapshots of all machines include their memory | The resumed cluster is in exactly the state of one that was paused for that time, and a gateway may already hold the grant for a request. | A jump of the wall clock could start the check of a power cut. But that request would leave first, and a guest's clock may also be set only later. The next reading of the bank's log reports the receipts. |
+
+The simulation cannot copy a process's memory. `RestoreLimitsTest.paysOnceAfterASnapshotWithMemoryIsResumed` therefore runs one seed twice to the same point, and gives the second run's bank the receipt of the first.
 
 ## Leads
 

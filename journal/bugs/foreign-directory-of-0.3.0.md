@@ -13,5 +13,6 @@ Refusing such a directory altogether was rejected, because every follower has on
 **Cost.** If the first upgraded primary is lost before any node has applied its epoch start, an operator must name the successor.
 
 **Not covered.** A directory that is already there at the first start of the upgrade meets no ID anywhere. A witness keeps no epoch starts, so its directory has nothing to compare.
+`RestoreLimitsTest.reportsAWitnessWithAnotherClustersDirectoryOfFormatVersion1` shows the witness's case, and is expected to fail. It imitates 0.3.0 by removing the history IDs, and passes if the witness keeps its ID.
 
 **Test.** `CompatibilityIT.promotesNoNodeThatHasMissedTheUpgradeFromFormatVersion1`.

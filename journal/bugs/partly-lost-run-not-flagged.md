@@ -16,5 +16,7 @@ Counting the rebuilt payouts that nobody has submitted again was rejected. It mi
 manifest would otherwise wait for ever.
 
 **Not covered.** Nothing shows a lost further file of a run whose manifest survived, or the paid rows of a wholly lost run of which only new rows are submitted.
+Every record of those rows' run is in the lost range, and a receipt names no run. So the first equals a run that never had a further file, and the second equals a new run. A flag on all such runs was not tried.
+`BackupIT.flagsARunThatHasLostAFurtherFile` and `flagsAWhollyLostRunThatGetsOnlyNewRows` show both, and are expected to fail.
 
 **Test.** `BackupIT.paysEveryoneOnceAcrossARestore`.

@@ -15,5 +15,10 @@ Blocking on a silent group alone was rejected: after a power cut, one dead group
 
 **Not covered.** A shard that was forced onto a spare group waits only 10 s for its initial group, which is usually destroyed. A second forced failover back to that group, with a coordinator from between
 the two, is therefore not recognized. The runbook says to format such a coordinator.
+`RestoreLimitsTest.keepsTheOldPrimaryOutAfterAForcedFailoverBackToTheInitialGroup` shows it, and is expected to fail. With its seals delivered, a second epoch 3 started, and the monitor reported `position-reused`.
+
+Waiting for the initial group too made that test pass, but was undone. A shard that had been forced only once then took no epoch while its old region was down, which failed
+`failsOverOnTheSpareWitnessesWithoutASecondForce` and `switchesOverAtTheSecondRequestWhileTheAbandonedWitnessesAreSilent`. By reading, it is also incomplete: the stale coordinator may
+still have that region as declared lost, which ends the wait.
 
 **Test.** `FormattedCoordinatorsTest.keepsTheOldPrimaryOutWithAStaleCoordinatorAndSilentSpareWitnesses`. The two tests after it guard the other direction.

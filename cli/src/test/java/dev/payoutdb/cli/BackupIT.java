@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.ZstdInputStream;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.ApiJson;
+import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
@@ -24,7 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
 class BackupIT extends AbstractCommandTest {
@@ -60,6 +64,64 @@ class BackupIT extends AbstractCommandTest {
         assertThat(statistics.get("duplicate_count").asInt()).isZero();
     }
 
+    @Test
+    @ExpectedToFail(value = "The surviving manifest looks complete", withExceptions = AssertionError.class)
+    void flagsARunThatHasLostAFurtherFile() {
+        runSetUp(() -> {
+            startCluster(createOptions().setShardCount(2), "east", "west");
+            runCommand(0, "pay", writePayroll(DESTINATION, "before"), "--pay-run", PARTLY_LOST_RUN, "--wait");
+            payAndRestoreEarlierBackup();
+            assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
+        });
+
+        assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A wholly lost run looks like a new one", withExceptions = AssertionError.class)
+    void flagsAWhollyLostRunThatGetsOnlyNewRows() {
+        runSetUp(() -> {
+            startCluster(createOptions().setShardCount(2), "east", "west");
+            payAndRestoreEarlierBackup();
+            payIntoPartlyLostRun("new");
+            assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
+        });
+
+        assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+    }
+
+    /** A failure of {@code steps} must not count as the expected one. */
+    private static void runSetUp(Executable steps) {
+        try {
+            steps.execute();
+        } catch (Throwable error) {
+            throw new IllegalStateException("The set-up failed", error);
+        }
+    }
+
+    /** Takes a backup, pays a file into {@link #PARTLY_LOST_RUN}, and finishes a restore of that backup. */
+    private void payAndRestoreEarlierBackup() throws IOException {
+        Path backup = directory.resolve("backup");
+        runCommand(0, "backup", "create", backup.toString());
+        Destination destination = new Destination(DESTINATION.routingNumber(), "777", "Bo Example");
+        runCommand(0, "pay", writePayroll(destination, "lost"), "--pay-run", PARTLY_LOST_RUN, "--add-rows", "--wait");
+        cluster.destroy("east", "west", "central");
+        restoreAndSignOff(backup);
+        runCommand(0, "outbox", "resume", "--all", "--reason", "no order was lost");
+    }
+
+    /** Writes a payroll file with one row for each of {@code keys}, and returns its path. */
+    private String writePayroll(Destination destination, String... keys) throws IOException {
+        String row = "%1$s,%1$s,1.00,USD,"
+                + String.join(",", destination.routingNumber(), destination.accountNumber(), destination.holderName());
+        List<String> lines = Stream.concat(
+                        Stream.of(
+                                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name"),
+                        Stream.of(keys).map(key -> row.formatted(key)))
+                .toList();
+        return Files.write(directory.resolve("partly-lost.csv"), lines).toString();
+    }
+
     private void repeatLostCancellationAndResume() {
         assertThat(runCommand("status").output()).contains("may have lost cancellations");
         assertThat(runCommand(0, "ledger", "show", "latest").output())
@@ -88,15 +150,7 @@ class BackupIT extends AbstractCommandTest {
         assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
         assertThat(readPartlyLostRun().mayOmitPayouts()).isTrue();
 
-        String row = "%1$s,%1$s,1.00,USD,"
-                + String.join(",", DESTINATION.routingNumber(), DESTINATION.accountNumber(), DESTINATION.holderName());
-        Path file = Files.write(
-                directory.resolve("partly-lost.csv"),
-                List.of(
-                        "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name",
-                        row.formatted("before"),
-                        row.formatted("after")));
-        runCommand(0, "pay", file.toString(), "--pay-run", PARTLY_LOST_RUN);
+        runCommand(0, "pay", writePayroll(DESTINATION, "before", "after"), "--pay-run", PARTLY_LOST_RUN);
 
         assertThat(readPartlyLostRun().payoutCount()).isEqualTo(2);
         assertThat(readPartlyLostRun().mayOmitPayouts()).isFalse();

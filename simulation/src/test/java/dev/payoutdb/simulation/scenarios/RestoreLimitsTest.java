@@ -2,15 +2,35 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Histories;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.CoordinatorReply;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.SnapshotPage;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.external.SimulatedEnsemble;
+import dev.payoutdb.simulation.faults.Rehearsal;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
+import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.storage.log.JournalLogStore;
+import dev.payoutdb.storage.log.LogStore;
+import dev.payoutdb.storage.log.ShardLog;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +61,10 @@ class RestoreLimitsTest extends ForcedScenario {
         request = createRequest();
         awaitReceipts(List.of(write(createSession(), request)));
         cluster.getMachines().forEach(machine -> machine.setTopology(null));
+        restoreBackup(backup);
+    }
+
+    private void restoreBackup(ShardBackup backup) {
         ShardBackup.restoreCluster(cluster, List.of(backup));
         awaitPromotionAfter(cluster::healAll);
         cluster.runFor(3_000);
@@ -109,6 +133,168 @@ class RestoreLimitsTest extends ForcedScenario {
                         createSession(),
                         request.toBuilder().setReference("Wages").build()))
                 .isInstanceOf(Result.Success.class);
+    }
+
+    private void writeUnsentRequest() {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        request = createRequest();
+        write(createSession(), request);
+    }
+
+    private void assertRequestIsReadable() {
+        assertThat(tryRead(createSession(), request.getIdempotencyKey(), ZERO_BUDGET))
+                .isInstanceOf(Result.Success.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Every copy was in the lost region", withExceptions = AssertionError.class)
+    void keepsAnUnsentPayoutAcrossAForcedFailover() {
+        runSetUp(() -> {
+            startWithOneRegion(SEED, 1);
+            stallReplication();
+            writeUnsentRequest();
+            loseEast();
+            setBankConnected(true);
+            forceFailover();
+            confirmAndSignOff();
+        });
+
+        assertRequestIsReadable();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Neither the backup nor the bank has it", withExceptions = AssertionError.class)
+    void keepsAnUnsentPayoutAcrossARestore() {
+        runSetUp(() -> {
+            start(SEED);
+            cluster.runFor(3_000);
+            ShardBackup backup = ShardBackup.create(westReplica);
+            writeUnsentRequest();
+            restoreBackup(backup);
+        });
+
+        assertRequestIsReadable();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A silent initial group only delays a candidacy", withExceptions = AssertionError.class)
+    void keepsTheOldPrimaryOutAfterAForcedFailoverBackToTheInitialGroup() {
+        runSetUp(() -> {
+            startWithOneRegion(SEED, 1);
+            cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+            forceFailover();
+            confirmAndSignOff();
+            cluster.healAll();
+            cluster.runFor(OBSERVATION_MS);
+
+            cluster.getMachines(Site.WEST).forEach(Machine::cutPower);
+            awaitPromotionAfter(() -> operator.forceFailover(eastReplica, ClusterConfig.MAIN_WITNESS_GROUP));
+            confirmAndSignOff();
+            writeUnsentRequest();
+
+            // Only the coordinator in west has a record now, which is from between the two forced failovers.
+            cluster.getMachines(Site.EAST).forEach(Machine::crash);
+            Machine replacement = getMachine("coordinator-central");
+            replacement.destroy();
+            cluster.getEnsemble()
+                    .setState(
+                            replacement.getName(),
+                            new SimulatedEnsemble.State(0, CoordinatorReply.getDefaultInstance()));
+            replacement.start();
+        });
+        // A delivered seal would start a second epoch 3, and the monitor would end the run before the assertion.
+        PacketFilter seals = network.dropPackets(packet -> packet.hasKind(MessageCase.SEAL)
+                && packet.envelope().getSeal().getWitnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP));
+
+        runSetUp(() -> {
+            cluster.getMachines(Site.WEST).forEach(Machine::start);
+            cluster.tryRunUntil(() -> seals.getMatchCount() > 0, TIMEOUT_MS);
+        });
+
+        assertThat(seals.getMatchCount())
+                .as("seals of the abandoned spare group")
+                .isZero();
+    }
+
+    /** Returns {@code backup} without its history ID, like a state of release 0.3.0. Its last row is the header. */
+    private static ShardBackup removeHistoryId(ShardBackup backup) throws IOException {
+        SnapshotPage.Builder page =
+                SnapshotPage.parseDelimitedFrom(backup.pages().newInput()).toBuilder();
+        int headerIndex = page.getValuesCount() - 1;
+        StateHeader header = StateHeader.parseFrom(page.getValues(headerIndex)).toBuilder()
+                .setHistory(Histories.UNIDENTIFIED)
+                .build();
+        ByteString.Output output = ByteString.newOutput();
+        page.setValues(headerIndex, header.toByteString()).build().writeDelimitedTo(output);
+        return new ShardBackup(output.toByteString());
+    }
+
+    /** Gives the stopped {@code witness} the metadata of release 0.3.0, which has no history. */
+    private void removeHistoryId(Machine witness) {
+        SimulatedEventLoop loop = new SimulatedEventLoop(cluster.getWorld(), witness.getName(), 1, failure -> {
+            throw new IllegalStateException(failure);
+        });
+        long segmentBytes = cluster.getTopology().getSetting(Setting.LOG_SEGMENT_BYTES);
+        try (LogStore store = JournalLogStore.openSparse(witness.getDisk(), loop, segmentBytes)) {
+            ShardLog log = store.getLog(0);
+            log.setMetadata(Protos.parse(WitnessMetadata.parser(), log.getMetadata()).toBuilder()
+                    .clearHistory()
+                    .build()
+                    .toByteString());
+        }
+        loop.terminate();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Data without an ID matches every upgraded history", withExceptions = AssertionError.class)
+    void reportsAWitnessWithAnotherClustersDirectoryOfFormatVersion1() throws IOException {
+        runSetUp(() -> {
+            start(SEED);
+            cluster.runFor(3_000);
+        });
+        ShardBackup backup = removeHistoryId(ShardBackup.create(westReplica));
+        runSetUp(() -> {
+            restoreBackup(backup);
+            Machine witness = getWitness(Site.WEST);
+            witness.installForeignDisk(new Rehearsal(SEED, cluster).copyDisk(witness.getName()));
+            removeHistoryId(witness);
+            // At an acknowledged append, the monitor would end the run before the assertion.
+            network.dropPackets(matchTo(witness, MessageCase.WITNESS_APPEND));
+            witness.start();
+            cluster.runFor(OBSERVATION_MS);
+        });
+
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("foreign_history");
+    }
+
+    /** A run is deterministic, so each call ends with the same disks and memory, as a resumed snapshot does. */
+    private void runUntilMemorySnapshot() {
+        start(SEED);
+        request = createRequest();
+        write(createSession(), request);
+        assertThat(bank.getReceipts()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A resumed snapshot looks like a pause", withExceptions = AssertionError.class)
+    void paysOnceAfterASnapshotWithMemoryIsResumed() {
+        List<PayoutRequest> repeatedPayouts = new ArrayList<>();
+        runSetUp(() -> {
+            runUntilMemorySnapshot();
+            PayoutRequest paidRequest = request;
+            awaitReceipts(List.of(paidRequest.getIdempotencyKey()));
+            Receipt receipt = bank.getReceipts().getFirst();
+
+            runUntilMemorySnapshot();
+            assertThat(request).isEqualTo(paidRequest);
+            bank.addLogEntry(receipt);
+            cluster.getMachines().forEach(machine -> machine.getLoop().stepWallClock(3_600_000));
+            bank.addSendObserver((_, payout) -> repeatedPayouts.add(payout));
+            cluster.tryRunUntil(() -> !repeatedPayouts.isEmpty(), OBSERVATION_MS);
+        });
+
+        assertThat(repeatedPayouts).as("payouts sent again").isEmpty();
     }
 
     /** These runs have broken a promise, so the final audit would fail too. */
