@@ -331,6 +331,34 @@ class StateRepairTest extends Scenario {
         keys.forEach(key -> awaitGapStatus(key, GapStatus.RECOVERED));
     }
 
+    @SeededTest
+    void installsItsFirstSnapshotAfterTheBodySearch(long seed) {
+        start(seed, createEagerTrimming().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        setBankConnected(false);
+        PacketFilter stall = stallReplication();
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(3);
+        westReplica.loseStore();
+        getWitness(Site.EAST).destroy();
+        awaitPromotionAfter(firstPrimary::destroy);
+        stall.remove();
+        keys.forEach(key -> awaitGapStatus(key, GapStatus.UNRESOLVED));
+        cluster.runFor(OBSERVATION_MS);
+        List<Packet> pages = recordPackets(matchTo(westReplica, MessageCase.SNAPSHOT_PAGE));
+
+        westReplica.start();
+        runUntil(
+                "the state is repaired",
+                () -> westReplica.getNode().getState().getApplied().getEpoch()
+                        == getModel().getEpoch());
+
+        assertThat(pages.stream()
+                        .map(page -> page.envelope().getSnapshotPage().getSnapshotId())
+                        .filter(snapshotId -> snapshotId != 0)
+                        .distinct())
+                .hasSize(1);
+    }
+
     private static List<String> listPayoutKeys(List<Packet> pages) {
         return pages.stream()
                 .flatMap(page -> page.envelope().getSnapshotPage().getKeysList().stream())

@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotLoader implements StateTransfer.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
+    private static final long BODY_SEARCH_POLL_INTERVAL_MS = 100;
+
+    /** Shorter than the time for which the source keeps the log after an idle snapshot. */
+    private static final long BODY_SEARCH_TIMEOUT_MS = 5_000;
 
     private final ShardContext context;
     private final Scope nodeScope;
@@ -165,10 +169,24 @@ public final class SnapshotLoader implements StateTransfer.Listener {
 
     @Override
     public void onComplete(StateHeader header) {
+        installAfterBodySearch(header, context.getMonotonicMs() + BODY_SEARCH_TIMEOUT_MS);
+    }
+
+    /** A repair requests the search only now. It keeps its copy until {@code deadlineMs}, because another may take as long. */
+    private void installAfterBodySearch(StateHeader header, long deadlineMs) {
         LogPoint applied = header.getApplied();
         awaitsBodySearch = !isInLog(applied)
                 && !discardGuard.mayDiscardThrough(
                         context.getLog().getCommittedPosition(), header, ShardState.lacksStagedBodies(store));
+        if (awaitsBodySearch && context.stateMachine().isRepairing() && context.getMonotonicMs() < deadlineMs) {
+            StateTransfer completed = requireNonNull(transfer);
+            nodeScope.schedule(BODY_SEARCH_POLL_INTERVAL_MS, () -> {
+                if (completed.equals(transfer)) {
+                    installAfterBodySearch(header, deadlineMs);
+                }
+            });
+            return;
+        }
         if (awaitsBodySearch) {
             onFailed("it has unresolved payouts, and the primary has not searched this node's log for their bodies");
             return;
