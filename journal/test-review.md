@@ -1,7 +1,7 @@
 # Review of the tests of 0.5.0
 
 A model reviewed every test and check that changed between 0.4.0 and `1c7300a6`. It had written none of them. Each had to be as strict as before, or to
-have changed only with the promised behavior. It also settled the tests that were weakened before 0.4.0. Its own changes have had no second reader.
+have changed only with the promised behavior. It also settled the tests that were weakened before 0.4.0. A second model [reviewed its changes](#second-review), and the later ones.
 
 ## Tests that changed after 0.4.0
 
@@ -85,6 +85,39 @@ transaction. It was corrected, and `CoordinatorFaultIT` has since replaced it, b
 | `a32115fe` | 11,030,000 | 3,000 | 1 |
 | `47c6cd08` | 11,040,000 | 2,000 | None |
 
-**Seed 11032578 is not fixed, and has no scripted test.** A node in west had not repaired its damaged state 60 s after the faults. It refused its first snapshot, which took 18 s, because the primary had not
-searched its log for bodies. The second was still advancing after 41 s, at 12 pages a second of at most 844 bytes, which is this seed's page size. No other check had failed by then, but the
-final audit did not run. The limit was left as it is.
+Seed 11032578 showed that [a repair discarded a complete snapshot](bugs/repair-discards-its-first-snapshot.md), which is fixed. The limit was left as it is.
+
+## Second review
+
+A second model, which had written none of them, read every modified or deleted line of the tests and of the simulation between `1c7300a6` and `68ae2e08`.
+It ran only the experiment below, and found no hidden bug.
+
+| Test or check | Verdict |
+|---|---|
+| `RestoreTest.losesATokenOfALaterEpochThatBothHistoriesUsed` | As strict. Operator actions reuse the lost epoch and positions as writes did, and it now asserts that the log has passed the token. |
+| `detectsOldDisksByAFollowerWhosePositionTheNewHistoryHasPassed` | As strict. It still asserts the reused epoch and the passed position. The follower is isolated during the added wait. |
+| `keepsTheBlockerWhenTheFirstPrimaryDiesDuringItsScan` | Changed behavior: the repeated lost payout must now be refused. The blocker, the single receipt and the lost token are still asserted. As before, nothing asserts that the log has passed the token. |
+| `acceptsTheTokenOfAPayoutThatChangedBeforeOldDisksWereDetected` | As strict. A resolution changes the payout, and it asserts that the version is of the doubtful epoch. |
+| `stopsAReplacementThatWasAcceptedBeforeTheLostOneWasFound` | As strict in its two successors. One requires the refusal, and the other reaches the same conflict through two backups. |
+| These five together | They follow a real refusal of writes, which narrows the promise that a shard accepts payouts until its sign-off. **One path has lost their coverage:** the first start on data of 0.3.0 is exempt, and still accepts writes during the check. |
+| The deleted tests of `RestoreLimitsTest` | Stricter. `givesNoLostKeyToAnotherAccount` covers four placements, and none is expected to fail. |
+| The simulation forgets its sampled messages when a disk from before a restore returns | **No hidden bug**; see below. It forgets more than it must: also the restored history's earlier messages. Later ones are sampled again. |
+| `PayoutAudit`, `SimulatedBank`, `ShardHistory`, `LogModel` | Stricter. Each excuse is narrower, and the pause is required after more sign-offs. |
+| `ReadChecker.isLost` | As strict. It removes a token's new fingerprint only to compare the point. |
+| `SessionTokenTest.staysCompact` | **Looser limits**, 560 and 6,000 characters instead of 400 and 4,500, for a changed format: each entry now has a fingerprint, and the test uses the largest. |
+| `WitnessReplacementTest.sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness` | Changed behavior. Only an empty directory now rolls a move back, and the assertions are the same. |
+| `EnsembleFilesTest.reportsADeletedTransactionLog` | Its successor requires the stop, the return and a failover on real processes. It does not check the message. |
+| `RestoreTest.detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan`, `UpgradeIT`, `IncidentIT`, `UnexplainedReceiptTest`, `WitnessSpaceTest`, `RefusalTest`, `ReadPropertyTest` | Stricter than at `1c7300a6`. |
+| `BackupIT`, `SparseExportTest`, `ProviderJsonTest`, `RouterRequestTest`, `CheckAdapterCommandTest`, and the remaining cases, fixtures and helpers | Stricter or equal. |
+
+### Old messages and a disk from before a restore
+
+The author had read two of the failing traces. To test that explanation, 200 restore seeds ran twice at `68ae2e08` (`--first-seed 6 --stride 20`).
+
+| Replayed messages | Failures |
+|---|---|
+| All | 9, all `foreign-store-used`: 7 witnesses acknowledged an append, and 2 nodes answered a read |
+| All but those sent before the restore to the machine whose old disk has returned | None |
+
+So each failure needs a message of the lost history to reach a new process on a disk of that same history, which rightly takes it for its own.
+A restore begins by stopping the old cluster, and no connection outlasts both its ends. An old process that keeps running could send such a message, but that breaks the restore's first step.
