@@ -3,12 +3,18 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bank that refuses, rewrites and returns payouts. */
 class BankBehaviorTest extends Scenario {
@@ -74,6 +80,29 @@ class BankBehaviorTest extends Scenario {
         cluster.runFor(40_000);
         assertThat(countPath("bank.rejected")).isEqualTo(rejectionCount);
         assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Every probe comes from the oldest unsent payouts", withExceptions = AssertionError.class)
+    void paysThePayoutsBehindRejectedOnesThatWereNeverSent() {
+        start(2, new ClusterConfig().setBankLimits(5, 0));
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<PayoutRequest> requests =
+                Stream.generate(this::createRequest).limit(610).toList();
+        requests.subList(0, 600).forEach(request -> bank.rejectPayout(request.getIdempotencyKey()));
+        this.<List<Result<WrittenPayout>>>awaitResult(
+                onResults -> createSession().writePayouts(requests, onResults));
+        setBankConnected(true);
+
+        try {
+            awaitReceipts(requests.subList(600, 610).stream()
+                    .map(PayoutRequest::getIdempotencyKey)
+                    .toList());
+        } finally {
+            bank.acceptAllPayouts();
+            cluster.runFor(60_000);
+        }
     }
 
     @SeededTest
