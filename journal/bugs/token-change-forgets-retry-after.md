@@ -6,8 +6,8 @@
 
 **Cause.** A changed token opens a new adapter and a new channel, and both started without the pause.
 
-**Fix.** The built-in adapter takes the pause from the one that it replaces, and the channel's limiter does so for any adapter. The circuit breaker still starts anew, because a new
-token is the usual cure for its failures.
+**Fix.** The built-in adapter takes the pause from the one that it replaces, and the channel's limiter does so for any adapter. The circuit breaker still started anew, because a new
+token is the usual cure for its failures. That was [a mistake](new-adapter-resets-limits.md).
 
 **Cost.** Only a restart of the gateway now ends a pause early.
 

@@ -73,12 +73,12 @@ final class BatchSender {
     private final RateMeter sentPayouts = new RateMeter(RATE_WINDOW_MS);
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
-    private final CircuitBreaker breaker;
     private final GatewayHealth health;
     private final RejectedPayouts rejectedPayouts = new RejectedPayouts();
     /** The send times of the unanswered requests, oldest first. */
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
 
+    private CircuitBreaker breaker;
     private int queuedPayoutCount;
     private long queuedByteCount;
     private int inFlightRequestCount;
@@ -129,6 +129,11 @@ final class BatchSender {
 
     CircuitBreaker getBreaker() {
         return breaker;
+    }
+
+    /** Shares the breaker of another sender to the same bank. It is called before the first request. */
+    void setBreaker(CircuitBreaker sharedBreaker) {
+        breaker = sharedBreaker;
     }
 
     String getLastAnsweredKey() {

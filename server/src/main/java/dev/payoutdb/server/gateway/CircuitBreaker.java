@@ -50,6 +50,11 @@ final class CircuitBreaker {
         maxWindow = maxInFlightPayouts;
     }
 
+    /** Lets an open circuit admit its single payout now. */
+    void cancelDelay() {
+        openUntilMs = Math.min(openUntilMs, nowMs);
+    }
+
     /** Returns the most payouts that a request may have, which is 0 while the circuit is open. */
     int getMaxRequestSize() {
         if (nowMs < openUntilMs) {

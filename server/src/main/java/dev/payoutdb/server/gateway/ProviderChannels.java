@@ -59,13 +59,17 @@ final class ProviderChannels {
                 drainingChannels.add(channel);
             }
         }
-        providers.forEach((id, provider) -> channels.computeIfAbsent(id, _ -> channelFactory.apply(id, provider)));
-        for (ProviderChannel channel : List.copyOf(drainingChannels)) {
-            // A request of the old adapter can still be throttled while it drains.
-            ProviderChannel successor = channels.get(channel.getProviderId());
-            if (successor != null) {
-                successor.getLimiter().inheritThrottling(channel.getLimiter());
+        providers.forEach((id, provider) -> {
+            if (!channels.containsKey(id)) {
+                channels.put(id, openChannel(id, provider));
             }
+        });
+        for (ProviderChannel channel : channels.values()) {
+            // A request of the old adapter can still be throttled after the new one has opened.
+            streamChannelsToBank(channel.getProviderId())
+                    .forEach(other -> channel.getLimiter().inheritThrottling(other.getLimiter()));
+        }
+        for (ProviderChannel channel : List.copyOf(drainingChannels)) {
             if (channel.getSender().getInFlightRequestCount() == 0) {
                 drainingChannels.remove(channel);
                 source.releaseProvider(channel.getProvider());
@@ -75,6 +79,26 @@ final class ProviderChannels {
             String inForce = providersInForce.getOrDefault(shard, "");
             pullers.get(shard).setProviderId(channels.containsKey(inForce) ? inForce : defaultProviderId);
         }
+    }
+
+    /** The channels to one bank share a circuit breaker, so that {@code max_in_flight_payouts} bounds their sum. */
+    private ProviderChannel openChannel(String providerId, BankProvider provider) {
+        ProviderChannel channel = channelFactory.apply(providerId, provider);
+        streamChannelsToBank(providerId).findFirst().ifPresent(predecessor -> {
+            CircuitBreaker breaker = predecessor.getSender().getBreaker();
+            // A new token or URL is the usual remedy for failures, so the next probe need not wait.
+            breaker.cancelDelay();
+            channel.getSender().setBreaker(breaker);
+        });
+        return channel;
+    }
+
+    private Stream<ProviderChannel> streamChannelsToBank(String providerId) {
+        return streamAllChannels().filter(channel -> source.isSameBank(providerId, channel.getProviderId()));
+    }
+
+    private Stream<ProviderChannel> streamAllChannels() {
+        return Stream.concat(channels.values().stream(), drainingChannels.stream());
     }
 
     void checkTimeouts(long nowMs) {
@@ -92,6 +116,7 @@ final class ProviderChannels {
                                                 puller -> puller.getProviderId().equals(id))
                                 ? Severity.CRITICAL
                                 : Severity.WARNING));
+        drainingChannels.forEach(channel -> channel.getConditions().reportSlowRequests(sink));
     }
 
     void setProviderInForce(int shard, String providerId) {
@@ -154,7 +179,7 @@ final class ProviderChannels {
 
     /** Returns the sum of {@code property} over all senders, those of draining channels included. */
     int sumSenders(ToIntFunction<BatchSender> property) {
-        return Stream.concat(channels.values().stream(), drainingChannels.stream())
+        return streamAllChannels()
                 .map(ProviderChannel::getSender)
                 .mapToInt(property)
                 .sum();

@@ -58,6 +58,10 @@ final class ProviderConditions {
                     "It is unavailable to %s: %s".formatted(gatewayName, provider.getUnreadyReason()),
                     "Check the bank, the network path to it, provider.url and the bank credential.");
         }
+        reportSlowRequests(sink);
+    }
+
+    void reportSlowRequests(Conditions.Sink sink) {
         if (sender.getOldestRequestAgeMs(nowMs) >= REPORT_DELAY_MS) {
             sink.add(
                     "bank_slow",

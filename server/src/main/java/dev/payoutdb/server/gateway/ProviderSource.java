@@ -8,6 +8,11 @@ public interface ProviderSource {
     /** Returns the open adapters by provider ID. The first is the provider that the topology names for new batches. */
     SequencedMap<String, BankProvider> getProviders();
 
+    /** Returns whether two provider IDs are equal, or are declared to be URLs of one bank. */
+    default boolean isSameBank(String firstId, String secondId) {
+        return firstId.equals(secondId);
+    }
+
     /** Notes that a shard has {@code providerId} in force, or reads its receipts. */
     default void recordUse(String providerId) {}
 

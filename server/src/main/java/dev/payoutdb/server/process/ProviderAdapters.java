@@ -63,6 +63,13 @@ final class ProviderAdapters implements ProviderSource {
     }
 
     @Override
+    public boolean isSameBank(String firstId, String secondId) {
+        return firstId.equals(secondId)
+                || context.topologySource().getTopology().getProvider().sameBankGroups().stream()
+                        .anyMatch(ids -> ids.contains(firstId) && ids.contains(secondId));
+    }
+
+    @Override
     public void recordUse(String providerId) {
         lastUsedAtMs.replace(providerId, loop.monotonicMillis());
     }
@@ -119,9 +126,14 @@ final class ProviderAdapters implements ProviderSource {
         }
         LOG.info("Opening an adapter for provider={}", config.formatId());
         try {
-            // The ID has the adapter's name, so a built-in adapter is replaced by another.
-            if (adapter != null && adapter.provider() instanceof HttpBankProvider previous) {
-                return new Adapter(settings, new HttpBankProvider(settings, loop, previous));
+            // The IDs of one bank have the same adapter name, so a built-in adapter is followed by another.
+            List<HttpBankProvider> predecessors =
+                    Maps.filterKeys(providers, id -> isSameBank(id, config.formatId())).values().stream()
+                            .filter(HttpBankProvider.class::isInstance)
+                            .map(HttpBankProvider.class::cast)
+                            .toList();
+            if (!predecessors.isEmpty()) {
+                return new Adapter(settings, new HttpBankProvider(settings, loop, predecessors));
             }
             return new Adapter(settings, BankProviderFactory.openProvider(settings, loop));
         } catch (IllegalArgumentException e) {

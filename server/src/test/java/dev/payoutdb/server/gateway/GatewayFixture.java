@@ -20,9 +20,11 @@ import dev.payoutdb.core.topology.Topology;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -36,6 +38,10 @@ final class GatewayFixture {
     final List<Sent> sent = new ArrayList<>();
     final Topology topology;
     Consumer<Sent> onSend = sent::add;
+    /** The adapter that the gateway uses. Replacing it acts like a change of the token or of the URL. */
+    BankProvider adapter = bank;
+
+    String providerId = "bank";
     Gateway gateway;
     Conditions conditions;
 
@@ -87,8 +93,22 @@ final class GatewayFixture {
         Environment environment =
                 new Environment("gateway", loop, network, random, () -> topology, new SimpleMeterRegistry());
         conditions = environment.conditions();
-        gateway = new Gateway(environment, bank, rows);
+        gateway = new Gateway(environment, createProviderSource(), rows);
         gateway.start();
+    }
+
+    private ProviderSource createProviderSource() {
+        return new ProviderSource() {
+            @Override
+            public SequencedMap<String, BankProvider> getProviders() {
+                return new LinkedHashMap<>(Map.of(providerId, adapter));
+            }
+
+            @Override
+            public boolean isSameBank(String firstId, String secondId) {
+                return firstId.equals(secondId) || List.of("bank", "alias").containsAll(List.of(firstId, secondId));
+            }
+        };
     }
 
     void setHistoryId(long id) {

@@ -194,7 +194,7 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"<html>Portal</html>", "{\"status\": \"ok\"}"})
+    @ValueSource(strings = {"<html>Portal</html>", "{\"status\": \"ok\"}", ""})
     void isNotReadyWhileAWebApplicationAnswersEveryGet(String page) throws IOException {
         AtomicInteger probeCount = new AtomicInteger();
         HttpServer site = startServer(exchange -> {
@@ -267,8 +267,7 @@ class HttpBankProviderTest extends AdapterFixture {
             arrivalCount.addAndGet(isSubmission ? 1 : 0);
             exchange.getResponseHeaders().add("Location", "/v1/submissions");
             int readStatus = exchange.getRequestURI().getPath().equals("/v1/receipts") ? 200 : 404;
-            exchange.sendResponseHeaders(isSubmission ? status : readStatus, -1);
-            exchange.close();
+            sendText(exchange, isSubmission ? status : readStatus, isSubmission ? "" : "{\"data\": []}");
         });
         try {
             adapter.close();
@@ -295,8 +294,7 @@ class HttpBankProviderTest extends AdapterFixture {
     void restoresTheRequestSizeAfterA413ThatIsNotProcessed() throws Exception {
         HttpServer bank = startServer(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
-            exchange.sendResponseHeaders(isSubmission ? 413 : 200, -1);
-            exchange.close();
+            sendText(exchange, isSubmission ? 413 : 200, isSubmission ? "" : "{\"data\": []}");
         });
         BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
         EventLoop loop = (EventLoop) Proxy.newProxyInstance(

@@ -100,7 +100,7 @@ class HttpRepliesTest extends AdapterFixture {
         BankProviderConfig config = new BankProviderConfig(
                 "http", URI.create("http://127.0.0.1:" + bank.getPort()), "rotated", adapter.getLimits());
 
-        try (BankProvider successor = new HttpBankProvider(config, createLoop(), (HttpBankProvider) adapter)) {
+        try (BankProvider successor = new HttpBankProvider(config, createLoop(), List.of((HttpBankProvider) adapter))) {
             assertThat(successor.getUnreadyReason()).contains("Retry-After");
             await().during(Duration.ofSeconds(1)).until(() -> bank.getProbeCount() == probeCount);
         }

@@ -137,7 +137,10 @@ final class SocketBank implements AutoCloseable {
                 return;
             }
         }
-        writeReply(socket, 200, bodyLength == 0 ? "" : "{\"receipts\": []}");
+        String reply = bodyLength == 0
+                ? formatReply(200, "Max-Payouts-Per-Request: 1000\r\n", "")
+                : formatReply(200, "", "{\"receipts\": []}");
+        socket.getOutputStream().write(reply.getBytes(ISO_8859_1));
     }
 
     private static List<String> readHeaders(BufferedReader input) throws IOException {

@@ -36,7 +36,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The adapter for the HTTP provider API of docs/bank-provider.md. */
 public final class HttpBankProvider implements BankProvider {
@@ -89,18 +88,16 @@ public final class HttpBankProvider implements BankProvider {
     private Cancellable sizeIncreaseTimer = () -> {};
 
     public HttpBankProvider(BankProviderConfig config, EventLoop loop) {
-        this(config, loop, null);
+        this(config, loop, List.of());
     }
 
-    /** Sends no request before the {@code Retry-After} of {@code previous}, the adapter to the same bank that this one replaces. */
-    public HttpBankProvider(BankProviderConfig config, EventLoop loop, @Nullable HttpBankProvider previous) {
+    /** Sends no request before the {@code Retry-After} of any of {@code predecessors}, the open adapters to the same bank. */
+    public HttpBankProvider(BankProviderConfig config, EventLoop loop, List<HttpBankProvider> predecessors) {
         this.loop = loop;
         this.notProcessedStatuses = config.notProcessedStatuses();
         this.limits = new ProviderLimits(config.limits());
         this.pacer = new RequestPacer(limits);
-        if (previous != null) {
-            previous.pacer.copyPauseTo(pacer);
-        }
+        predecessors.forEach(predecessor -> predecessor.pacer.copyPauseTo(pacer));
         this.client = new ProviderHttpClient(config, limits, pacer);
         this.probe = new ProviderProbe(client);
         probe.start();

@@ -97,16 +97,14 @@ final class ProviderProbe {
                 : sendProbe(LOG_PATH).map(ProviderProbe::describeLogFailure);
     }
 
-    /** A web application or another API may answer every GET with its own page or JSON. */
+    /** A web application or another API may answer every GET with its own page, its own JSON or no body. */
     private static boolean isLimitsReply(Reply reply) {
-        return reply.body().length() == 0
-                || reply.headers().contains("Max-Payouts-Per-Request")
+        return reply.headers().contains("Max-Payouts-Per-Request")
                 || reply.headers().contains("Max-Requests-Per-Second");
     }
 
     private static String describeLogFailure(Reply reply) {
         return reply.status() == STATUS_OK
-                        && reply.body().length() > 0
                         && !(ProviderJson.decodeReceipts(reply.body().getBytes(), "data") instanceof ReadResult.Page)
                 ? "GET %s got no page of the receipt log. Check provider.url.".formatted(LOG_PATH)
                 : describeFailure(LOG_PATH, reply);
