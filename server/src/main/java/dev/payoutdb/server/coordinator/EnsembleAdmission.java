@@ -3,6 +3,7 @@ package dev.payoutdb.server.coordinator;
 import dev.payoutdb.core.proto.EnsembleIdentity;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.PromiseQuery;
+import dev.payoutdb.core.proto.PromiseReply;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
@@ -11,11 +12,9 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.protocol.DamageConditions;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +41,7 @@ public final class EnsembleAdmission implements Network {
     private final Runnable onAdmitted;
     private final Map<String, EnsembleIdentity> identitiesByPeer = new TreeMap<>();
     private Receiver receiver = (_, _) -> {};
-    /** The witnesses of the first shard's initial group that have promised no epoch. */
-    private final Set<String> unusedWitnesses = new HashSet<>();
+    private final Map<String, PromiseReply> repliesByWitness = new TreeMap<>();
 
     private boolean hasPeerTimeoutPassed;
     private EnsembleIdentity own;
@@ -98,17 +96,16 @@ public final class EnsembleAdmission implements Network {
     }
 
     private void queryWitnesses() {
-        Topology topology = environment.getTopology();
         Envelope query = Envelope.newBuilder()
                 .setPromiseQuery(PromiseQuery.getDefaultInstance())
                 .build();
-        topology.getWitnesses(topology.getInitialWitnessGroup(0)).forEach(witness -> send(witness.name(), query));
+        environment.getTopology().getProcesses(ProcessKind.WITNESS).forEach(witness -> send(witness.name(), query));
     }
 
     private void receiveEnvelope(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
             case ENSEMBLE_QUERY ->
-                send(peer, Envelope.newBuilder().setEnsembleReply(own).build());
+                send(peer, Envelope.newBuilder().setEnsembleReply(own.toBuilder().setAwaitingAdmission(own.getId() != 0 && !admitted)).build());
             case ENSEMBLE_REPLY -> {
                 EnsembleIdentity identity = envelope.getEnsembleReply();
                 identitiesByPeer.put(peer, identity);
@@ -121,10 +118,7 @@ public final class EnsembleAdmission implements Network {
                 }
             }
             case PROMISE_REPLY -> {
-                if (envelope.getPromiseReply().getPromisesMap().values().stream()
-                        .allMatch(promise -> promise.getEpoch() == 0)) {
-                    unusedWitnesses.add(peer);
-                }
+                repliesByWitness.put(peer, envelope.getPromiseReply());
                 admitIfFormatIsSafe();
             }
             default -> receiver.receive(peer, envelope);
@@ -134,14 +128,43 @@ public final class EnsembleAdmission implements Network {
     private void admitIfFormatIsSafe() {
         boolean havePeersAnswered = hasPeerTimeoutPassed || identitiesByPeer.size() == 2;
         if (own.getFormatted()
-                && (unusedWitnesses.size() >= WITNESS_QUORUM || (havePeersAnswered && !mayExcludeSurvivor()))) {
+                && (isClusterNew() || (havePeersAnswered && !mayExcludeSurvivor() && !mayJoinSilentFormattedPeer()))) {
             admitMember();
         }
     }
 
+    /** A spare group is unused in an old cluster too, so only the first shard's initial group counts. Any witness can veto. */
+    private boolean isClusterNew() {
+        Topology topology = environment.getTopology();
+        boolean haveWitnessesAnswered = hasPeerTimeoutPassed
+                || repliesByWitness.size() == topology.getProcesses(ProcessKind.WITNESS).size();
+        long unusedCount = topology.getWitnesses(topology.getInitialWitnessGroup(0)).stream()
+                .map(witness -> repliesByWitness.getOrDefault(witness.name(), PromiseReply.getDefaultInstance()))
+                .filter(reply -> reply.getUnusedShardsList().contains(0))
+                .count();
+        return haveWitnessesAnswered && unusedCount >= WITNESS_QUORUM && !hasWitnessPromise();
+    }
+
+    private boolean hasWitnessPromise() {
+        return repliesByWitness.values().stream()
+                .flatMap(reply -> reply.getPromisesMap().values().stream())
+                .anyMatch(promise -> promise.getEpoch() > 0);
+    }
+
+    /** Returns whether a peer of a used cluster is silent, and the other cannot vote either, so waiting costs no quorum. */
+    private boolean mayJoinSilentFormattedPeer() {
+        return identitiesByPeer.size() < 2
+                && hasWitnessPromise()
+                && identitiesByPeer.values().stream().allMatch(EnsembleIdentity::getAwaitingAdmission);
+    }
+
+    private boolean hasFormattedPeer() {
+        return identitiesByPeer.values().stream().anyMatch(EnsembleIdentity::getFormatted);
+    }
+
     /** Returns whether one peer is formatted, and the other is not known to be without data. */
     private boolean mayExcludeSurvivor() {
-        return identitiesByPeer.values().stream().anyMatch(EnsembleIdentity::getFormatted)
+        return hasFormattedPeer()
                 && identitiesByPeer.values().stream()
                                 .filter(identity -> identity.getId() == 0 && !identity.getUnidentified())
                                 .count()
@@ -149,8 +172,7 @@ public final class EnsembleAdmission implements Network {
     }
 
     private boolean isOnlySurvivor() {
-        return identitiesByPeer.values().stream().anyMatch(EnsembleIdentity::getFormatted)
-                && identitiesByPeer.containsValue(EnsembleIdentity.getDefaultInstance());
+        return hasFormattedPeer() && identitiesByPeer.containsValue(EnsembleIdentity.getDefaultInstance());
     }
 
     private void admitMember() {
@@ -161,7 +183,7 @@ public final class EnsembleAdmission implements Network {
     }
 
     private void reportConditions(Conditions.Sink sink) {
-        if (!admitted && hasPeerTimeoutPassed) {
+        if (!admitted && hasPeerTimeoutPassed && hasFormattedPeer()) {
             sink.add(
                     "coordinators_formatted_twice",
                     Severity.WARNING,

@@ -32,7 +32,7 @@ final class CoordinatorHost implements Service {
     CoordinatorHost(ProcessContext context, DataDirectory directory) {
         this.context = context;
         this.directory = directory;
-        secrets = new ZooKeeperSecrets(context);
+        secrets = new ZooKeeperSecrets(context, directory);
         runtime = LoopRuntime.create(context);
         files = new EnsembleFiles(directory.getZooKeeperPath());
         CountDownLatch admitted = new CountDownLatch(1);

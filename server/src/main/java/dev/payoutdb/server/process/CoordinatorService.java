@@ -69,10 +69,12 @@ final class CoordinatorService implements Service {
         }
     }
 
+    /** The own entry is that of the start, because a change of it applies only at a restart of the process. */
     private static List<ZooKeeperConfig> listMembers(ProcessContext context) {
         return context.topologySource().getFile().getProcesses(ProcessKind.COORDINATOR).stream()
+                .sorted(Comparator.comparingInt(coordinator -> requireNonNull(coordinator.zookeeper()).id()))
+                .map(coordinator -> coordinator.name().equals(context.config().name()) ? context.config() : coordinator)
                 .map(coordinator -> requireNonNull(coordinator.zookeeper()))
-                .sorted(Comparator.comparingInt(ZooKeeperConfig::id))
                 .toList();
     }
 
@@ -102,8 +104,8 @@ final class CoordinatorService implements Service {
                 directory.getZooKeeperPath(),
                 listAddresses(members),
                 self.clientAddress().port(),
-                context.secrets().getZooKeeperKeyStore(),
-                context.secrets().getZooKeeperTrustStore());
+                directory.getZooKeeperKeyStorePath(),
+                directory.getZooKeeperTrustStorePath());
     }
 
     @Override

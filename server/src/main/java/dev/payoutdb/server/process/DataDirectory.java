@@ -182,6 +182,14 @@ final class DataDirectory implements AutoCloseable {
         return getStorePath().resolve("zookeeper");
     }
 
+    Path getZooKeeperKeyStorePath() {
+        return path.resolve("active-keystore.pem");
+    }
+
+    Path getZooKeeperTrustStorePath() {
+        return path.resolve("active-truststore.pem");
+    }
+
     long getUsableBytes() {
         return lock.getUsableBytes();
     }

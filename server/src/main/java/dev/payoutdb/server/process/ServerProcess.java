@@ -82,11 +82,16 @@ public final class ServerProcess {
                 new SecretsReloader(config, secrets, topologySource, identity, process.conditions);
         Service service = process.startProcess(topologySource, secrets, identity, metrics);
         process.conditions.addSource(topologySource.getResolver()::reportConditions);
-        reloader.run(() -> {
-            topologySource.refreshHosts();
-            secretsReloader.reloadIfChanged();
-            service.reload();
-        });
+        try {
+            reloader.run(() -> {
+                topologySource.refreshHosts();
+                secretsReloader.reloadIfChanged();
+                service.reload();
+            });
+        } catch (RuntimeException | Error e) {
+            // The shutdown hook would end the process with exit code 0.
+            process.haltOnError(e);
+        }
     }
 
     private static @Nullable DataDirectory openDataDirectory(

@@ -311,6 +311,9 @@ public final class Witness {
             if (state.hasReceivedRecords()) {
                 reply.addShardsWithRecords(shard);
             }
+            if (state.isFormattedAndUnused()) {
+                reply.addUnusedShards(shard);
+            }
         });
         return reply.build();
     }

@@ -23,11 +23,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EnsembleAdmissionTest implements Network, EventLoop {
     private static final Map<String, EnsembleIdentity> IDENTITIES = Map.of(
             "same", EnsembleIdentity.newBuilder().setId(7).build(),
+            "restarted", EnsembleIdentity.newBuilder().setId(7).setAwaitingAdmission(true).build(),
             "foreign", EnsembleIdentity.newBuilder().setId(8).build(),
             "formatted", EnsembleIdentity.newBuilder().setFormatted(true).build(),
             "empty", EnsembleIdentity.getDefaultInstance());
 
     private final List<Runnable> timers = new ArrayList<>();
+    private final Topology topology = TestTopologies.createTopology(1).toTopology();
     private Receiver receiver;
     private boolean isAdmitted;
 
@@ -59,28 +61,61 @@ class EnsembleAdmissionTest implements Network, EventLoop {
         "formatted,formatted,1,true",
         "formatted,empty,1,true",
         "same,empty,1,true",
-        "same,silent,1,true"
+        "same,silent,1,true",
+        "restarted,empty,1,true",
+        "restarted,silent,1,false",
+        "silent,silent,1,false",
+        "silent,silent,0,true"
     })
     void admitsFormattedMemberBesidePeers(String firstPeer, String secondPeer, long promisedEpoch, boolean expected) {
         startMember("formatted");
 
         receiveReply("east", firstPeer);
-        if (!secondPeer.equals("silent")) {
-            receiveReply("central", secondPeer);
-        }
-        PromiseReply.Builder promises = PromiseReply.newBuilder()
-                .putPromises(0, EpochGrant.newBuilder().setEpoch(promisedEpoch).build());
-        for (String witness : List.of("witness-east", "witness-west")) {
-            receiver.receive(
-                    witness, Envelope.newBuilder().setPromiseReply(promises).build());
-        }
+        receiveReply("central", secondPeer);
+        receivePromises(0, promisedEpoch == 0 ? "unused" : "used");
+        receivePromises(1, promisedEpoch == 0 ? "unused" : "used");
         List.copyOf(timers).forEach(Runnable::run);
 
         assertThat(isAdmitted).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "empty,empty,used,false",
+        "empty,empty,silent,false",
+        "unused,empty,silent,false",
+        "unused,unused,used,false",
+        "unused,unused,silent,true",
+        "unused,unused,unused,true"
+    })
+    void admitsSecondFormattedMemberBesideWitnesses(String first, String second, String third, boolean expected) {
+        startMember("formatted");
+
+        receiveReply("east", "same");
+        receiveReply("central", "formatted");
+        receivePromises(0, first);
+        receivePromises(1, second);
+        receivePromises(2, third);
+        List.copyOf(timers).forEach(Runnable::run);
+
+        assertThat(isAdmitted).isEqualTo(expected);
+    }
+
+    private void receivePromises(int witnessIndex, String state) {
+        if (state.equals("silent")) {
+            return;
+        }
+        PromiseReply.Builder promises = PromiseReply.newBuilder()
+                .putPromises(0, EpochGrant.newBuilder().setEpoch(state.equals("used") ? 1 : 0).build());
+        if (state.equals("unused")) {
+            promises.addUnusedShards(0);
+        }
+        receiver.receive(
+                topology.getWitnesses(topology.getInitialWitnessGroup(0)).get(witnessIndex).name(),
+                Envelope.newBuilder().setPromiseReply(promises).build());
+    }
+
     private void startMember(String identity) {
-        Topology topology = TestTopologies.createTopology(1).toTopology();
         new EnsembleAdmission(
                         new Environment("west", this, this, new Random(1), () -> topology, new SimpleMeterRegistry()),
                         IDENTITIES.get(identity),
@@ -89,6 +124,9 @@ class EnsembleAdmissionTest implements Network, EventLoop {
     }
 
     private void receiveReply(String peer, String identity) {
+        if (identity.equals("silent")) {
+            return;
+        }
         receiver.receive(
                 peer,
                 Envelope.newBuilder().setEnsembleReply(IDENTITIES.get(identity)).build());

@@ -1,8 +1,12 @@
 package dev.payoutdb.testbed.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.server.config.Address;
+import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
+import dev.payoutdb.server.config.ZooKeeperConfig;
 import dev.payoutdb.server.process.Formatter;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.server.security.ProcessSecrets;
@@ -42,6 +46,50 @@ class CoordinatorFaultIT extends AbstractClusterTest {
     }
 
     @Test
+    void keepsItsZooKeeperCertificatesAcrossAnElection() throws IOException {
+        startCluster(createOptions());
+        Files.writeString(getKeyStore(WEST), "");
+        waitForCondition("zookeeper_secrets_rejected", WEST);
+
+        cluster.kill(CENTRAL, EAST);
+        waitForCondition("coordinator_without_quorum", WEST);
+        cluster.start(EAST);
+
+        Scenario.waitUntil("west is in a quorum", () -> !hasCondition("coordinator_without_quorum", WEST));
+        assertFailsOver();
+    }
+
+    @Test
+    void reloadsZooKeeperCertificatesWhileItsAddressChangeIsPending() throws IOException {
+        startCluster(createOptions());
+        Path topologyPath = new ClusterDirectory(directory).getTopologyFile();
+        TopologyFile topology = TopologyFile.read(topologyPath);
+        ProcessConfig west = topology.getProcess(WEST);
+        ZooKeeperConfig member = requireNonNull(west.zookeeper());
+        ProcessConfig changed = west.withZooKeeper(new ZooKeeperConfig(
+                member.id(),
+                member.quorumAddress(),
+                member.electionAddress(),
+                new Address(member.clientAddress().host(), 1)));
+        topology.withProcesses(topology.processes().stream()
+                        .map(process -> process.equals(west) ? changed : process)
+                        .toList())
+                .write(topologyPath);
+        waitForCondition("restart_pending", WEST);
+
+        // The end of the warning shows that the changed file has been read.
+        String keyStore = Files.readString(getKeyStore(WEST));
+        Files.writeString(getKeyStore(WEST), "");
+        waitForCondition("zookeeper_secrets_rejected", WEST);
+        Files.writeString(getKeyStore(WEST), keyStore + "\n");
+        Scenario.waitUntil("west accepts the file", () -> !hasCondition("zookeeper_secrets_rejected", WEST));
+
+        cluster.kill(CENTRAL);
+        assertFailsOver();
+        assertThat(cluster.isRunning(WEST)).isTrue();
+    }
+
+    @Test
     void formsNoQuorumOfTwoFormattedReplacements() throws IOException {
         startCluster(createOptions());
         ClusterDirectory paths = new ClusterDirectory(directory);
@@ -76,6 +124,11 @@ class CoordinatorFaultIT extends AbstractClusterTest {
         cluster.awaitReady();
         cluster.kill(CENTRAL);
         assertFailsOver();
+    }
+
+    private Path getKeyStore(String process) {
+        return ProcessSecrets.locate(new ClusterDirectory(directory).getSecretsDirectory(), process)
+                .getZooKeeperKeyStore();
     }
 
     private void assertFailsOver() {
