@@ -105,7 +105,11 @@ public final class EnsembleAdmission implements Network {
     private void receiveEnvelope(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
             case ENSEMBLE_QUERY ->
-                send(peer, Envelope.newBuilder().setEnsembleReply(own.toBuilder().setAwaitingAdmission(own.getId() != 0 && !admitted)).build());
+                send(
+                        peer,
+                        Envelope.newBuilder()
+                                .setEnsembleReply(own.toBuilder().setAwaitingAdmission(own.getId() != 0 && !admitted))
+                                .build());
             case ENSEMBLE_REPLY -> {
                 EnsembleIdentity identity = envelope.getEnsembleReply();
                 identitiesByPeer.put(peer, identity);
@@ -137,7 +141,8 @@ public final class EnsembleAdmission implements Network {
     private boolean isClusterNew() {
         Topology topology = environment.getTopology();
         boolean haveWitnessesAnswered = hasPeerTimeoutPassed
-                || repliesByWitness.size() == topology.getProcesses(ProcessKind.WITNESS).size();
+                || repliesByWitness.size()
+                        == topology.getProcesses(ProcessKind.WITNESS).size();
         long unusedCount = topology.getWitnesses(topology.getInitialWitnessGroup(0)).stream()
                 .map(witness -> repliesByWitness.getOrDefault(witness.name(), PromiseReply.getDefaultInstance()))
                 .filter(reply -> reply.getUnusedShardsList().contains(0))

@@ -72,7 +72,8 @@ final class CoordinatorService implements Service {
     /** The own entry is that of the start, because a change of it applies only at a restart of the process. */
     private static List<ZooKeeperConfig> listMembers(ProcessContext context) {
         return context.topologySource().getFile().getProcesses(ProcessKind.COORDINATOR).stream()
-                .sorted(Comparator.comparingInt(coordinator -> requireNonNull(coordinator.zookeeper()).id()))
+                .sorted(Comparator.comparingInt(
+                        coordinator -> requireNonNull(coordinator.zookeeper()).id()))
                 .map(coordinator -> coordinator.name().equals(context.config().name()) ? context.config() : coordinator)
                 .map(coordinator -> requireNonNull(coordinator.zookeeper()))
                 .toList();

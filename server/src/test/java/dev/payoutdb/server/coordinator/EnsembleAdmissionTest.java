@@ -23,7 +23,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EnsembleAdmissionTest implements Network, EventLoop {
     private static final Map<String, EnsembleIdentity> IDENTITIES = Map.of(
             "same", EnsembleIdentity.newBuilder().setId(7).build(),
-            "restarted", EnsembleIdentity.newBuilder().setId(7).setAwaitingAdmission(true).build(),
+            "restarted",
+                    EnsembleIdentity.newBuilder()
+                            .setId(7)
+                            .setAwaitingAdmission(true)
+                            .build(),
             "foreign", EnsembleIdentity.newBuilder().setId(8).build(),
             "formatted", EnsembleIdentity.newBuilder().setFormatted(true).build(),
             "empty", EnsembleIdentity.getDefaultInstance());
@@ -106,12 +110,18 @@ class EnsembleAdmissionTest implements Network, EventLoop {
             return;
         }
         PromiseReply.Builder promises = PromiseReply.newBuilder()
-                .putPromises(0, EpochGrant.newBuilder().setEpoch(state.equals("used") ? 1 : 0).build());
+                .putPromises(
+                        0,
+                        EpochGrant.newBuilder()
+                                .setEpoch(state.equals("used") ? 1 : 0)
+                                .build());
         if (state.equals("unused")) {
             promises.addUnusedShards(0);
         }
         receiver.receive(
-                topology.getWitnesses(topology.getInitialWitnessGroup(0)).get(witnessIndex).name(),
+                topology.getWitnesses(topology.getInitialWitnessGroup(0))
+                        .get(witnessIndex)
+                        .name(),
                 Envelope.newBuilder().setPromiseReply(promises).build());
     }
 

@@ -62,7 +62,7 @@ class CoordinatorFaultIT extends AbstractClusterTest {
     @Test
     void reloadsZooKeeperCertificatesWhileItsAddressChangeIsPending() throws IOException {
         startCluster(createOptions());
-        Path topologyPath = new ClusterDirectory(directory).getTopologyFile();
+        Path topologyPath = new ClusterDirectory(directory).getCoordinatorTopologyFile(WEST);
         TopologyFile topology = TopologyFile.read(topologyPath);
         ProcessConfig west = topology.getProcess(WEST);
         ZooKeeperConfig member = requireNonNull(west.zookeeper());
