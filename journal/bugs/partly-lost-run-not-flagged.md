@@ -6,14 +6,14 @@
 
 **Cause.** The flag ended with the resume, which was taken as proof that every row had been submitted again.
 
-**Fix.** A run without a manifest keeps the flag if it has a payout from before an unknown range, or one that joined it later. It is not fully paid before the resume, and `pay-run show` prints the flag.
+**Fix.** A run without a manifest keeps the flag if it has a payout from before an unknown range, or one that joined it later. It is not fully paid while it has the flag, which `pay-run show` prints.
 
 The test showed that the remedy did not work at first: a file whose keys were all known recorded no manifest. It now records its size, if the run may have lost its manifest and has no more rows than the file.
 
 Counting the rebuilt payouts that nobody has submitted again was rejected. It misses lost payouts that were never sent, and one forgotten payout would flag every later run.
 
-**Cost.** After a restore or a forced failover, every earlier run without a manifest has the flag, also a complete one. After the resume it can be `fully_paid` beside the flag, because a program that uses no
-manifest would otherwise wait for ever.
+**Cost.** After a restore or a forced failover, every earlier run without a manifest has the flag, also a complete one. A program that uses no manifest must record one, or rely on `settled` and `owed`.
+The first fix spared it that, and allowed `fully_paid` beside the flag. A second model then saw a run called fully paid that had lost 6 of its 12 rows.
 
 **Not covered.** Nothing shows a lost further file of a run whose manifest survived, or the paid rows of a wholly lost run of which only new rows are submitted.
 Every record of those rows' run is in the lost range, and a receipt names no run. So the first equals a run that never had a further file, and the second equals a new run. A flag on all such runs was not tried.

@@ -131,6 +131,8 @@ test('stops one payout of a pay run, and then the rest', async () => {
   await page.getByText('3 payouts, 1 withdrawn').waitFor();
   await getButton('Cancel pay run').click();
   await submitDialog('Stop its payouts');
+  await dialog.getByText('Cancelled by key before: 1 row.').waitFor();
+  await getButton('Close', dialog).click();
   await page.getByText('3 payouts, 3 withdrawn').waitFor();
   await checkScreen('pay-run');
 });

@@ -149,11 +149,14 @@ class BackupIT extends AbstractCommandTest {
     private void checkPartlyLostRunIsFlaggedUntilItsFileIsPaid() throws IOException {
         assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
         assertThat(readPartlyLostRun().mayOmitPayouts()).isTrue();
+        await().atMost(TIMEOUT).until(() -> readPartlyLostRun().owed().isEmpty());
+        assertThat(readPartlyLostRun().fullyPaid()).isFalse();
 
         runCommand(0, "pay", writePayroll(DESTINATION, "before", "after"), "--pay-run", PARTLY_LOST_RUN);
 
         assertThat(readPartlyLostRun().payoutCount()).isEqualTo(2);
         assertThat(readPartlyLostRun().mayOmitPayouts()).isFalse();
+        await().atMost(TIMEOUT).until(() -> readPartlyLostRun().fullyPaid());
     }
 
     private void submitPayroll(int payrollIndex) {

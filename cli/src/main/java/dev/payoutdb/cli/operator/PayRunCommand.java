@@ -78,7 +78,7 @@ public final class PayRunCommand {
         printCount(terminal, "Rows of its file that have no payout in this run", run.missingCount());
         if (run.mayOmitPayouts()) {
             terminal.printLine(
-                    "These totals may omit rows, because of a restore, a forced failover or an upgrade. Pay the run's whole file again under this ID.");
+                    "These totals may omit rows, because of a restore, a forced failover or an upgrade. Pay the run's whole file again under this ID, with --add-rows if pay asks for it.");
         }
         if (!run.owed().isEmpty()) {
             terminal.printLine("Still owed (see payoutdb pay-run list --owed):");

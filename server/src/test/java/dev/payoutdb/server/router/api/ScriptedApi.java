@@ -37,6 +37,9 @@ final class ScriptedApi implements AutoCloseable, Network {
     /** Returns the reply of a shard to a request. */
     volatile BiFunction<Integer, AdminRequest, AdminReply.Builder> primaries = (_, _) -> createReply(1);
 
+    /** Delays the replies of shard 1 to operator requests. */
+    volatile long secondShardDelayMs;
+
     private final Vertx vertx = Vertx.vertx();
     private final Context context = vertx.getOrCreateContext();
     final ManualTimeoutLoop loop = new ManualTimeoutLoop(vertx, context);
@@ -111,7 +114,11 @@ final class ScriptedApi implements AutoCloseable, Network {
         } else {
             return;
         }
-        context.runOnContext(_ -> receiver.receive(peer, reply.build()));
+        if (request.hasAdminRequest() && request.getShard() == 1 && secondShardDelayMs > 0) {
+            loop.schedule(secondShardDelayMs, () -> receiver.receive(peer, reply.build()));
+        } else {
+            context.runOnContext(_ -> receiver.receive(peer, reply.build()));
+        }
     }
 
     @Override

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 
 /** Reads gap ledgers, and performs the operator actions on them. */
 public final class LedgerEndpoints {
-    /** How long a reply waits for the other shards' ledgers, which only decide its incident IDs. */
+    /** How long a reply waits for the ledgers of another shard that is down. They only decide its incident IDs. */
     private static final long INCIDENT_LOOKUP_TIMEOUT_MS = 250;
 
     private final AdminClient client;
@@ -138,7 +138,10 @@ public final class LedgerEndpoints {
         }
         List<Future<AdminReply>> replies = IntStream.range(
                         0, client.getTopology().getShardCount())
-                .mapToObj(shard -> client.sendToPrimary(shard, AdminClient.LIST_LEDGERS, INCIDENT_LOOKUP_TIMEOUT_MS)
+                .mapToObj(shard -> client.sendToPrimary(
+                                shard,
+                                AdminClient.LIST_LEDGERS,
+                                client.lacksPrimary(shard) ? INCIDENT_LOOKUP_TIMEOUT_MS : AdminClient.TIMEOUT_MS)
                         .andThen((reply, _) -> {
                             if (reply != null) {
                                 reply.getLedgersList().forEach(view -> incidents.add(shard, view.getLedger()));

@@ -88,7 +88,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                 "fully_paid",
                 isComplete
                         && coverage.isExact()
-                        && !(lacksManifest() && awaitsLostOrders())
+                        && !mayOmitPayouts()
                         && payoutCount > 0
                         && owedTotals.isEmpty()
                         && withdrawnCount + conflictCount + movedCount + missingCount == 0);
