@@ -12,9 +12,12 @@ applies only while the run awaits its correction. That ends when most of its sto
 
 **Rejected.** A time limit alone, because a run that was sent a month early is corrected a month later. And refusing any amount, because the salary that follows a cancelled bonus run is a clean file.
 
+**Corrections.** A second model broke this twice. With one shard down, 11 of 60 workers were paid again: a bulk lookup needs each earlier key's claim shard, and a failed one was left out. Such a
+payout is now read through its account, or the row waits. And next month's rerun was refused, because its own payouts hid the correction, so the check now looks past them.
+
 **Cost.** Up to 6 lookups for each of the first 1,000 rows, and one sum of each earlier run that has an equal wage.
 
-**Test.** `InputRulesIT.refusesRepeatedWagesAnywhereInALongFile`.
+**Tests.** `InputRulesIT.refusesRepeatedWagesAnywhereInALongFile` and `PayRunOutcomeIT.refusesATooLateRowWhileTheShardOfItsEarlierKeyIsDown`.
 
 ## Open: the same file under another ID, without a cancellation
 

@@ -90,7 +90,13 @@ class InputRulesIT extends AbstractCommandTest {
     private void checkTooLateRowsOfCancelledRun() throws IOException {
         String stoppedRows = createRows("s%1$d,9.50,USD,011000015,555%1$d,Ann\n", 1_200);
         String allRows = stoppedRows + "late,9.50,USD,011000015,777,Bo\n";
-        runCommand(0, "pay", writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n"), "--pay-run=wrong", "--wait");
+        String addedRow = "forgotten,9.50,USD,011000015,778,Cy\n";
+        runCommand(
+                0,
+                "pay",
+                writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + addedRow),
+                "--pay-run=wrong",
+                "--wait");
         runCommand(4, "pay-run", "cancel", "wrong", "--reason=test", "--yes");
         runCommand(4, "pay", writeKeylessPayroll(allRows), "--pay-run=wrong", "--add-rows");
 
@@ -106,6 +112,7 @@ class InputRulesIT extends AbstractCommandTest {
                                 "--pay-run=next")
                         .output())
                 .contains("1,201 new");
+        runCommand(0, "pay", writeKeylessPayroll(addedRow), "--pay-run=next", "--add-rows");
     }
 
     private void checkCancelledRunThatStoppedNothing() throws IOException {

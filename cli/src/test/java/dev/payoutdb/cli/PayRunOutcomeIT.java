@@ -9,6 +9,8 @@ import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +39,39 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         countNoRejectedKeyOfAddedRows();
         reportUndecidedRowsOfACancelledRun();
         reportAnUnavailableShard();
+    }
+
+    @Test
+    void refusesATooLateRowWhileTheShardOfItsEarlierKeyIsDown() throws Exception {
+        // Without the cache, no router remembers the earlier key's account shard.
+        startCluster(createOptions().setShardCount(2).putSetting(Setting.READ_CACHE_ENABLED, 0), "east", "west");
+        ShardMap shardMap = new ShardMap(2);
+        String accountId = findName("worker", name -> shardMap.getAccountShard(name) == 0);
+        String earlierKey = findName("earlier", name -> shardMap.getClaimShard(name) == 1);
+        String correctedKey = findName("corrected", name -> shardMap.getClaimShard(name) == 0);
+        runCommand(0, "pay", writeOneRow(earlierKey, accountId), "--pay-run=wrong", "--wait");
+        runCommand(4, "pay-run", "cancel", "wrong", "--reason=test", "--yes");
+        killNodes(1);
+
+        CommandRun run = runCommand("pay", writeOneRow(correctedKey, accountId), "--retry-timeout=2");
+
+        assertThat(client.openSession().findPayout(correctedKey, accountId)).isEmpty();
+        assertThat(run.expectExit(5).errorOutput()).contains("the cancellation of the pay run wrong");
+    }
+
+    private static String findName(String prefix, Predicate<String> condition) {
+        return Stream.iterate("a", suffix -> suffix + "a")
+                .map(suffix -> prefix + "-" + suffix)
+                .filter(condition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private String writeOneRow(String key, String accountId) throws IOException {
+        List<String> lines = List.of(
+                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name",
+                key + "," + accountId + ",9.50,USD,011000015,777,Bo");
+        return Files.write(directory.resolve("one-row.csv"), lines).toString();
     }
 
     private void countRowsOfSeveralFiles() {

@@ -2,7 +2,9 @@ package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.core.payout.CurrencyRules;
 import java.text.DecimalFormatSymbols;
+import java.text.Normalizer;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -43,14 +45,23 @@ final class AmountHeader {
         }
         List<String> words = List.of(text.split("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])", -1));
         symbols = Stream.concat(
-                        CURRENCY_SYMBOL.matcher(text).results().map(MatchResult::group),
+                        CURRENCY_SYMBOL
+                                .matcher(normalizeSymbols(text))
+                                .results()
+                                .map(MatchResult::group),
                         words.stream()
                                 .map(word -> SYMBOLS_BY_NAME.get(word.toLowerCase(Locale.ROOT)))
                                 .filter(Objects::nonNull))
                 .toList();
         currencies = Currency.getAvailableCurrencies().stream()
+                .filter(currency -> !CurrencyRules.isWithdrawn(currency.getCurrencyCode()))
                 .filter(currency -> words.stream().anyMatch(word -> isCodeOf(currency, word)))
                 .toList();
+    }
+
+    /** Replaces full-width symbols, such as the yen sign of Japanese Windows. */
+    private static String normalizeSymbols(String text) {
+        return Normalizer.normalize(text, Normalizer.Form.NFKC);
     }
 
     private static boolean isCodeOf(Currency currency, String word) {
@@ -68,6 +79,7 @@ final class AmountHeader {
                         .map(DecimalFormatSymbols::getInstance)
                         .filter(format -> currency.equals(format.getCurrency()))
                         .map(DecimalFormatSymbols::getCurrencySymbol)
+                        .map(AmountHeader::normalizeSymbols)
                         .collect(Collectors.joining());
     }
 

@@ -1,9 +1,12 @@
 package dev.payoutdb.cli.pay;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
+import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
@@ -11,6 +14,10 @@ import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +34,7 @@ final class CancelledRuns {
     private static final Duration CORRECTION_PERIOD = Duration.ofDays(5);
 
     private static final int STOPPED_SAMPLE_COUNT = 100;
+    private static final int HISTORY_LENGTH = 8;
 
     /** A cancelled run that no later run has corrected. */
     private record OpenRun(PayRun summary, boolean hasStoppedPayouts) {}
@@ -88,6 +96,26 @@ final class CancelledRuns {
                 .orElse(null);
     }
 
+    /** Returns each account's payouts in the order of its keys. It needs only the accounts' shards, and throws without one. */
+    static Map<String, List<Payout>> readPayouts(PayoutdbClient client, Map<String, List<String>> keysByAccount) {
+        List<String> keys =
+                keysByAccount.values().stream().flatMap(List::stream).toList();
+        Iterator<Result> results = PayoutLookup.lookUpPayouts(client, keys).iterator();
+        Session session = client.openSession().withMaxStaleness(Duration.ZERO);
+        Map<String, List<Payout>> payoutsByAccount = new HashMap<>();
+        keysByAccount.forEach((accountId, accountKeys) -> {
+            List<Payout> payouts = new ArrayList<>();
+            for (String key : accountKeys) {
+                // A bulk lookup also needs the shard of the key's claim.
+                Optional.ofNullable(results.next().payout())
+                        .or(() -> session.findPayout(key, accountId))
+                        .ifPresent(payouts::add);
+            }
+            payoutsByAccount.put(accountId, payouts);
+        });
+        return payoutsByAccount;
+    }
+
     private boolean isInFileRun(Payout payout) {
         return payRun != null && payRun.equals(payout.payRunId());
     }
@@ -111,20 +139,20 @@ final class CancelledRuns {
                 .distinct()
                 .limit(STOPPED_SAMPLE_COUNT)
                 .toList();
-        List<String> newestKeys =
-                client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, 1).stream()
-                        .map(AccountKeys::idempotencyKeys)
-                        .filter(Objects::nonNull)
-                        .flatMap(List::stream)
-                        .toList();
-        List<Payout> newestPayouts = PayoutLookup.lookUpPayouts(client, newestKeys).stream()
-                .map(Result::payout)
-                .filter(Objects::nonNull)
+        List<AccountKeys> results =
+                client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, HISTORY_LENGTH);
+        Map<String, List<String>> keysByAccount = new LinkedHashMap<>();
+        for (int index = 0; index < results.size(); index++) {
+            keysByAccount.put(
+                    accountIds.get(index), requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
+        }
+        // The file's own payouts may hide the correction.
+        List<Payout> newestPayouts = readPayouts(client, keysByAccount).values().stream()
+                .flatMap(history ->
+                        history.stream().filter(payout -> !isInFileRun(payout)).limit(1))
                 .toList();
         long repaidCount = newestPayouts.stream()
-                .filter(payout -> !runId.equals(payout.payRunId())
-                        && !isInFileRun(payout)
-                        && EarlierPayments.mayPayWorker(payout))
+                .filter(payout -> !runId.equals(payout.payRunId()) && EarlierPayments.mayPayWorker(payout))
                 .count();
         return 2 * repaidCount > newestPayouts.size()
                 ? Optional.empty()

@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -278,25 +277,23 @@ final class EarlierPayments {
         }
     }
 
-    /** A payout whose claim shard is unavailable is left out, so that this shard holds back no other's rows. */
     private void compareCancelledRuns(
             PayoutdbClient client,
             List<PayrollRow> rows,
             Map<String, List<String>> histories,
             Map<Long, Problem> errors) {
         Collection<List<PayrollRow>> accounts = groupByAccount(rows);
-        List<String> keys = accounts.stream()
-                .flatMap(accountRows ->
-                        requireNonNull(histories.get(
-                                        accountRows.getFirst().request().accountId()))
-                                .stream()
-                                .limit(SHORT_HISTORY_LENGTH + 2L * accountRows.size()))
-                .toList();
-        Map<String, List<Payout>> payoutsByAccount = PayoutLookup.lookUpPayouts(client, keys).stream()
-                .map(Result::payout)
-                .filter(Objects::nonNull)
-                .collect(Collectors.groupingBy(Payout::accountId));
+        Map<String, List<String>> keysByAccount = new HashMap<>();
+        for (List<PayrollRow> accountRows : accounts) {
+            String accountId = accountRows.getFirst().request().accountId();
+            keysByAccount.put(
+                    accountId,
+                    requireNonNull(histories.get(accountId)).stream()
+                            .limit(SHORT_HISTORY_LENGTH + 2L * accountRows.size())
+                            .toList());
+        }
         try {
+            Map<String, List<Payout>> payoutsByAccount = CancelledRuns.readPayouts(client, keysByAccount);
             for (List<PayrollRow> accountRows : accounts) {
                 List<PayoutRequest> requests =
                         accountRows.stream().map(PayrollRow::request).toList();

@@ -463,6 +463,7 @@ class PayrollFileTest {
         "Net (cents),5",
         "amount_minor,5",
         "Amount (€),5",
+        "ADP Net Pay,0",
         "Net EUR,5",
         "Amount ($),0",
         "net_pay_eur,5",
@@ -481,7 +482,7 @@ class PayrollFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0"})
+    @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0", "￥,JPY,0"})
     void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
         runDryRun(
                         PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),

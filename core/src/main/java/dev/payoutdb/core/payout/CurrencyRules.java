@@ -7,7 +7,7 @@ import com.google.common.math.LongMath;
 import java.util.Currency;
 
 /** The currencies and amounts of new payouts. */
-final class CurrencyRules {
+public final class CurrencyRules {
     private static final Splitter CODE_SPLITTER = Splitter.onPattern("\\s").omitEmptyStrings();
 
     /** The JDK knows these codes, and does not say that ISO 4217 has withdrawn them. */
@@ -34,8 +34,12 @@ final class CurrencyRules {
 
     private CurrencyRules() {}
 
+    public static boolean isWithdrawn(String currency) {
+        return WITHDRAWN_CODES.contains(currency);
+    }
+
     static void validate(String currency, long amountMinor, long maxAmountUsd) throws InvalidPayoutException {
-        if (WITHDRAWN_CODES.contains(currency)) {
+        if (isWithdrawn(currency)) {
             throw new InvalidPayoutException(
                     "currency", "has been withdrawn from ISO 4217. Use the currency that replaced it.");
         }
