@@ -51,7 +51,8 @@ final class CoordinatorHost implements Service {
 
     /** Routers count a coordinator as voting unless it reports this, so it must hold from the first report on. */
     private void reportQuorum(Conditions.Sink sink) {
-        if (!isReady()) {
+        if (service.filter(started -> started.getStore().isConnectedOrElecting())
+                .isEmpty()) {
             sink.add(
                     ConditionCodes.COORDINATOR_WITHOUT_QUORUM,
                     Severity.WARNING,

@@ -59,6 +59,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     private volatile EnsembleMember member;
     private volatile ContactProof contactProof;
     private final Semaphore operationPermits = new Semaphore(MAX_PENDING_OPERATIONS);
+    private final ElectionGracePeriod gracePeriod = new ElectionGracePeriod(System.nanoTime());
     private List<Thread> backgroundThreads = List.of();
     private volatile @Nullable LocalSessions sessions;
     private volatile boolean closed;
@@ -96,6 +97,11 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
     /** Returns whether this member is part of a quorum and takes requests. */
     public boolean isConnected() {
         return findSessions() != null;
+    }
+
+    /** Returns whether this member is part of a quorum, or has just left one, as at every change of the leader. */
+    public boolean isConnectedOrElecting() {
+        return isConnected() || gracePeriod.isActive(System.nanoTime());
     }
 
     /** Applies the other members' present addresses, in the order of {@link EnsembleConfig#members}. It blocks to resolve them. */
@@ -309,9 +315,11 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
                 sessions = current;
                 LOG.info("ZooKeeper memberIndex={} is in a quorum, leader={}", config.memberIndex(), isLeader());
                 while (!current.waitUntilBroken(LEADER_CHECK_INTERVAL_MS)) {
+                    gracePeriod.recordConnection(System.nanoTime());
                     checkOpenLog();
                     leaderPreference.stepDownIfDue(System.nanoTime());
                 }
+                gracePeriod.recordDisconnection(System.nanoTime());
                 LOG.info("ZooKeeper memberIndex={} has left its quorum", config.memberIndex());
             } else {
                 Thread.sleep(FAILED_CONNECT_DELAY_MS);
