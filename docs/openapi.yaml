@@ -1838,7 +1838,7 @@ components:
       type: object
       required: [id, incident_id, shard, old_epoch, new_epoch, old_primary, new_primary, cause, requested_by,
                  replay_position, end_position, complete, unknown_range, signed_off, signed_off_by, sign_off_blockers,
-                 promoted_at, reconciled_at, signed_off_at, timeline, counts, totals, signed_off_totals,
+                 awaits_resume, promoted_at, reconciled_at, signed_off_at, timeline, counts, totals, signed_off_totals,
                  contradictions, contradiction_count, settled_contradiction_count, comparison, sources, forced]
       properties:
         id: {type: string, examples: [s7-e3]}
@@ -1877,6 +1877,11 @@ components:
         signed_off: {type: boolean}
         signed_off_by: {$ref: '#/components/schemas/OptionalAttribution', description: Null if automatic.}
         sign_off_blockers: {type: array, items: {type: string}}
+        awaits_resume:
+          description: >-
+            The sign-off has paused the outbox, so that an operator can repeat the lost cancellations, write-offs and
+            pauses. A resume ends that.
+          type: boolean
         promoted_at: {$ref: '#/components/schemas/OptionalTime'}
         reconciled_at: {$ref: '#/components/schemas/OptionalTime'}
         signed_off_at: {$ref: '#/components/schemas/OptionalTime'}
@@ -1931,16 +1936,11 @@ components:
         forced:
           description: The extra steps of a forced failover.
           type: [object, 'null']
-          required: [fence_confirmed_by, receipts_read, claims_rebuilt, awaits_resume, withheld_accounts]
+          required: [fence_confirmed_by, receipts_read, claims_rebuilt, withheld_accounts]
           properties:
             fence_confirmed_by: {$ref: '#/components/schemas/OptionalAttribution'}
             receipts_read: {type: boolean}
             claims_rebuilt: {type: boolean}
-            awaits_resume:
-              description: >-
-                The sign-off has paused the outbox, so that an operator can repeat the lost cancellations, write-offs and
-                pauses. A resume ends that.
-              type: boolean
             withheld_accounts:
               description: Their payouts become `uncertain` instead of being sent, until a settlement releases them.
               type: array

@@ -10,7 +10,8 @@
 
 A formatted peer that was silent for 3 s also let both in. So once a witness has shown a promise, a member with a silent peer waits while the other is silent too, or is a survivor that has not joined yet.
 
-**Limit.** If no witness with a promise answers within 3 s, and the operator has formatted two witnesses as well, or both peers are silent, the cluster cannot be told from a new one.
+**Limit.** If no witness with a promise answers within 3 s, and the operator has formatted two witnesses as well, the cluster cannot be told from a new one.
+Waiting for every witness would stop each new cluster that has a machine down. `admitsNoSecondFormattedMemberBeforeASlowWitnessShowsItsPromise` shows it, and is expected to fail.
 
 **Cost.** A new cluster with one coordinator and one witness down starts up to 3 s later. With one coordinator down, a witness that has a rehearsal's disk must be stopped or formatted first.
 

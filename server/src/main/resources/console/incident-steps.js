@@ -80,7 +80,7 @@ function* listReviewSteps(incident) {
 function* listSignOffSteps(incident) {
   const ready = incident.ledgers.filter((ledger) => getLedgerState(ledger) === 'awaiting_sign_off');
   if (ready.length === 0) return;
-  if (ready.some((ledger) => ledger.forced)) {
+  if (ready.some((ledger) => !ledger.complete)) {
     const text =
       'Cancellations, write-offs and pauses may be lost. So the sign-off pauses the outbox, and nothing is sent until ' +
       'you have repeated them and resumed it.';
@@ -103,7 +103,7 @@ function* listSignOffSteps(incident) {
 }
 
 function* listLostOrderSteps(incident) {
-  if (!incident.ledgers.some((ledger) => ledger.forced?.awaits_resume)) return;
+  if (!incident.ledgers.some((ledger) => ledger.awaits_resume)) return;
   const text =
     'Run the later payrolls again, and repeat every cancellation, write-off, reissue and token revocation of that time, ' +
     'all in their original order. A resume states that you have, and pays all that is still pending.';

@@ -73,9 +73,9 @@ record LatestIncident(String id, Set<String> unordered, List<GapLedger> ledgers)
     private static boolean isClosedDuringForcedRecovery(GapLedger ledger, List<GapLedger> allLedgers) {
         return ledger.signedOff()
                 && ledger.forced() == null
+                && !ledger.awaitsResume()
                 && allLedgers.stream()
-                        .anyMatch(other ->
-                                other.forced() != null && (!other.signedOff() || LedgerView.awaitsResume(other)));
+                        .anyMatch(other -> (other.forced() != null && !other.signedOff()) || other.awaitsResume());
     }
 
     /** Returns the other incidents on which an operator who acts on {@code latest} may intend to act. */

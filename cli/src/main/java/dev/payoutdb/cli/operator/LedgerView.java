@@ -82,7 +82,7 @@ final class LedgerView {
                             ? "Next: payoutdb ledger sign-off %s --reason TEXT".formatted(id)
                             : "%d of %d open ledgers can be signed off already.".formatted(readyCount, open.size()));
         }
-        if (ledgers.stream().anyMatch(LedgerView::awaitsResume)) {
+        if (ledgers.stream().anyMatch(GapLedger::awaitsResume)) {
             terminal.printLine(LOST_ORDERS_STEP);
         }
         if (totals.stream().anyMatch(LedgerView::awaitsResubmission)) {
@@ -167,7 +167,7 @@ final class LedgerView {
 
     static boolean needsOperator(GapLedger ledger) {
         return !ledger.signedOff()
-                || awaitsResume(ledger)
+                || ledger.awaitsResume()
                 || ledger.totals().stream().anyMatch(LedgerView::awaitsResubmission)
                 || ledger.countEntries(PayoutState.UNCERTAIN) > 0
                 || ledger.contradictionCount() > ledger.settledContradictionCount()
@@ -176,10 +176,6 @@ final class LedgerView {
 
     private static boolean awaitsResubmission(Total total) {
         return total.status() == GapStatus.UNRESOLVED && total.state() == PayoutState.PENDING;
-    }
-
-    static boolean awaitsResume(GapLedger ledger) {
-        return ledger.forced() != null && ledger.forced().awaitsResume();
     }
 
     static List<String> getWithheldAccounts(GapLedger ledger) {

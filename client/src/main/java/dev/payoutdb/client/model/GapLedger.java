@@ -23,6 +23,7 @@ public record GapLedger(
         boolean signedOff,
         @Nullable Attribution signedOffBy,
         List<String> signOffBlockers,
+        boolean awaitsResume,
         @Nullable Instant promotedAt,
         @Nullable Instant reconciledAt,
         @Nullable Instant signedOffAt,
@@ -77,6 +78,5 @@ public record GapLedger(
             @Nullable Attribution fenceConfirmedBy,
             boolean receiptsRead,
             boolean claimsRebuilt,
-            boolean awaitsResume,
             List<String> withheldAccounts) {}
 }

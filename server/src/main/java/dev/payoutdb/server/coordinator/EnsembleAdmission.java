@@ -156,10 +156,9 @@ public final class EnsembleAdmission implements Network {
                 .anyMatch(promise -> promise.getEpoch() > 0);
     }
 
-    /** Returns whether a peer of a used cluster is silent, and the other cannot vote either, so waiting costs no quorum. */
+    /** Returns whether a peer is silent, and the other cannot vote either, so waiting costs no quorum. */
     private boolean mayJoinSilentFormattedPeer() {
         return identitiesByPeer.size() < 2
-                && hasWitnessPromise()
                 && identitiesByPeer.values().stream().allMatch(EnsembleIdentity::getAwaitingAdmission);
     }
 

@@ -32,6 +32,7 @@ final class CoordinatorHost implements Service {
     CoordinatorHost(ProcessContext context, DataDirectory directory) {
         this.context = context;
         this.directory = directory;
+        CoordinatorService.checkAddresses(context);
         secrets = new ZooKeeperSecrets(context, directory);
         runtime = LoopRuntime.create(context);
         files = new EnsembleFiles(directory.getZooKeeperPath());

@@ -44,10 +44,7 @@ final class CoordinatorService implements Service {
     }
 
     private static ZooKeeperStore startStore(ProcessContext context, DataDirectory directory) {
-        ZooKeeperConfig self = requireNonNull(context.config().zookeeper());
-        checkBindable("quorum_address", self.quorumAddress());
-        checkBindable("election_address", self.electionAddress());
-        checkBindable("client_address", self.clientAddress());
+        checkAddresses(context);
         try {
             return ZooKeeperStore.start(createEnsembleConfig(context, directory));
         } catch (DamagedDatabaseException e) {
@@ -59,6 +56,13 @@ final class CoordinatorService implements Service {
     }
 
     /** ZooKeeper binds in the background, and its quorum port only once it leads. */
+    static void checkAddresses(ProcessContext context) {
+        ZooKeeperConfig self = requireNonNull(context.config().zookeeper());
+        checkBindable("quorum_address", self.quorumAddress());
+        checkBindable("election_address", self.electionAddress());
+        checkBindable("client_address", self.clientAddress());
+    }
+
     private static void checkBindable(String field, Address address) {
         try (ServerSocket socket = new ServerSocket()) {
             socket.setReuseAddress(true);

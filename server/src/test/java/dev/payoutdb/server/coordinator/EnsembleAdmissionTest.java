@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EnsembleAdmissionTest implements Network, EventLoop {
     private static final Map<String, EnsembleIdentity> IDENTITIES = Map.of(
@@ -103,6 +105,32 @@ class EnsembleAdmissionTest implements Network, EventLoop {
         List.copyOf(timers).forEach(Runnable::run);
 
         assertThat(isAdmitted).isEqualTo(expected);
+    }
+
+    @Test
+    void admitsNoFormattedMemberThatNoProcessAnswers() {
+        startMember("formatted");
+        List.copyOf(timers).forEach(Runnable::run);
+        assertThat(isAdmitted).isFalse();
+
+        receiveReply("east", "same");
+
+        assertThat(isAdmitted).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Two formatted witnesses make the cluster look new", withExceptions = AssertionError.class)
+    void admitsNoSecondFormattedMemberBeforeASlowWitnessShowsItsPromise() {
+        startMember("formatted");
+        receiveReply("east", "same");
+        receiveReply("central", "formatted");
+        receivePromises(0, "unused");
+        receivePromises(1, "unused");
+        List.copyOf(timers).forEach(Runnable::run);
+
+        receivePromises(2, "used");
+
+        assertThat(isAdmitted).isFalse();
     }
 
     private void receivePromises(int witnessIndex, String state) {

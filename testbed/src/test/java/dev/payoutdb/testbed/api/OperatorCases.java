@@ -323,7 +323,7 @@ abstract class OperatorCases {
         awaitNoBlockers(path);
         assertThat(operator.post(path + "/sign-off", REASON)
                         .expectStatus(200)
-                        .at("/forced/awaits_resume")
+                        .get("awaits_resume")
                         .asBoolean())
                 .isTrue();
         long pauseVersion =

@@ -38,6 +38,7 @@ final class LedgerWriter {
         json.writeBooleanField("signed_off", ledger.getSignedOffAtMs() != 0);
         writeAttribution(json, "signed_off_by", ledger.getSignedOffBy());
         writeStrings(json, "sign_off_blockers", view.getSignOffBlockersList());
+        json.writeBooleanField("awaits_resume", ledger.getAwaitsResume());
         writeTimes(json, ledger);
         writeTotals(json, ledger);
         writeCrossCheck(json, ledger);
@@ -69,7 +70,6 @@ final class LedgerWriter {
             writeAttribution(json, "fence_confirmed_by", ledger.getFenceConfirmedBy());
             json.writeBooleanField("receipts_read", ledger.getReceiptsRead());
             json.writeBooleanField("claims_rebuilt", ledger.getClaimsRebuilt());
-            json.writeBooleanField("awaits_resume", ledger.getAwaitsResume());
             writeStrings(json, "withheld_accounts", ledger.getWithheldAccountIdsList());
         });
     }
