@@ -11,7 +11,7 @@ I had assumed that a further later request was as safe as the natural ones.
 control key, on another. A 429 also no longer starts the deferral. The deferred batch is recognized by its payout's age, so a new primary knows it too.
 
 **What remains.** A bank that rejects a request's content with a status of `not_processed_statuses`, processes it nevertheless, and shows a later request first, is paid twice.
-That now also holds on an idle cluster. Without it, every bad payout would hold its request for the lag bound. Under load, natural later requests have this risk after any refusal.
+That now also holds on an idle cluster. Without it, every bad payout would hold its request for the lag bound. Under load, natural later requests have this risk after any refusal. A [later entry](overtaken-false-refusal-pays-twice.md) has the attempt to fix it.
 
 **Cost.** The last throttled request of a burst waits for the lag bound again.
 

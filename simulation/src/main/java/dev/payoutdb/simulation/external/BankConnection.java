@@ -86,7 +86,13 @@ final class BankConnection implements BankProvider {
         bank.observeSend(gatewayName, payouts);
         BankFaults faults = bank.getFaults();
         SeededRandom random = world.random();
-        if (random.drawChance(faults.throttleProbability())) {
+        SimulatedBank.HeldRefusal heldRefusal = bank.takeHeldRefusal();
+        if (heldRefusal != null) {
+            world.trace().countPath("bank.held-refusal");
+            bank.recordFalseRefusal();
+            bank.acceptRequest(payouts, heldRefusal.holdMs(), _ -> {});
+            replyAfter(2 * drawOneWayMs(), onResult, heldRefusal.reply());
+        } else if (random.drawChance(faults.throttleProbability())) {
             world.trace().countPath("bank.throttled");
             bank.refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));

@@ -68,8 +68,11 @@ public final class SimulatedBank {
     private int inFlightRequestCount;
     private boolean cursorsExpired;
     private BankProvider.@Nullable ReadResult lookupOverride;
+    private @Nullable HeldRefusal nextHeldRefusal;
 
     private record Arrival(Receipt receipt, long visibleAtMs) {}
+
+    record HeldRefusal(BankProvider.SubmitResult reply, long holdMs) {}
 
     public SimulatedBank(World world, BankProvider.Limits limits, int pageSize, double declineProbability) {
         this.world = world;
@@ -203,6 +206,18 @@ public final class SimulatedBank {
         if (isRejection && payouts.size() == 1) {
             soleRejections.add(payouts.getFirst().getIdempotencyKey());
         }
+    }
+
+    /** Answers the next request with the refusal {@code reply}, and logs it after {@code holdMs}, so later ones overtake it. */
+    public void refuseAndHoldNextRequest(BankProvider.SubmitResult reply, long holdMs) {
+        nextHeldRefusal = new HeldRefusal(reply, holdMs);
+    }
+
+    @Nullable
+    HeldRefusal takeHeldRefusal() {
+        HeldRefusal refusal = nextHeldRefusal;
+        nextHeldRefusal = null;
+        return refusal;
     }
 
     void recordFalseRefusal() {

@@ -11,6 +11,7 @@ import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal, and the stop on resends after a false one, outlive the gateway and the primary that saw them. */
 class RefusalTest extends Scenario {
@@ -319,6 +322,52 @@ class RefusalTest extends Scenario {
         assertThat(bank.getReceipts()).isNotEmpty().hasSizeLessThan(keys.size());
         cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
         awaitReceipts(keys);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A later request's receipt verifies the refusal", withExceptions = AssertionError.class)
+    void paysOnceIfALaterRequestOvertakesAFalselyThrottledOne() {
+        runSetUp(() -> overtakeFalseRefusal(429, new ClusterConfig()));
+
+        assertTwoPayoutsArriveOnce();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A later request's receipt verifies the refusal", withExceptions = AssertionError.class)
+    void paysOnceIfALaterRequestOvertakesAFalselyRejectedOne() {
+        runSetUp(() -> overtakeFalseRefusal(422, new ClusterConfig()));
+
+        assertTwoPayoutsArriveOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {422, 429})
+    void paysAnOvertakenFalseRefusalOnceIfTheLookupDelayIsTheLagBound(int status) {
+        overtakeFalseRefusal(
+                status,
+                new ClusterConfig()
+                        .set(Setting.REFUSAL_LOOKUP_DELAY_MS, Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue()));
+
+        assertTwoPayoutsArriveOnce();
+    }
+
+    /** The bank refuses one payout with {@code status}, pays a second at once, and logs the first just within its lag bound. */
+    private void overtakeFalseRefusal(int status, ClusterConfig config) {
+        startWithDefaultLagBound(config);
+        declareNotProcessedStatus();
+        bank.refuseAndHoldNextRequest(
+                status == 429 ? new SubmitResult.Throttled(0) : new SubmitResult.Rejected("HTTP " + status, true),
+                Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue() - 1_000);
+        writePayout();
+        runUntil("the bank refuses a request", () -> countPath("bank.held-refusal") > 0);
+        cluster.runFor(1_000);
+        awaitState(writePayout(), PayoutState.PAID);
+    }
+
+    /** The bank itself fails the test at a key's second arrival. */
+    private void assertTwoPayoutsArriveOnce() {
+        cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue() + OBSERVATION_MS);
+        assertThat(bank.getReceipts()).hasSize(2);
     }
 
     private void declareNotProcessedStatus() {

@@ -43,15 +43,6 @@ class RestoreLimitsTest extends ForcedScenario {
 
     private PayoutRequest request;
 
-    /** A failure of {@code steps} must not count as the expected one. */
-    private static void runSetUp(Runnable steps) {
-        try {
-            steps.run();
-        } catch (AssertionError error) {
-            throw new IllegalStateException("The set-up failed", error);
-        }
-    }
-
     /** Takes a backup, runs {@code change}, pays {@link #request}, and finishes a restore of that backup. */
     private void payAndRestore(Runnable change) {
         start(SEED);
