@@ -12,6 +12,6 @@ payouts became `uncertain`.
 **Cost.** One more request at the start, for a bank whose `/v1/limits` states nothing. Three mock banks of the tests relied on the exceptions, and now answer as the API says.
 
 **Limit.** A server that answers `/v1/receipts` with `{"data": []}`, or any GET with 429, still passes. The probe cannot tell it from a bank with an empty log, or from one that throttles.
-Requiring a known receipt from a URL in `same_bank_urls` was not attempted.
+Requiring a known receipt from a URL in `same_bank_urls` was not attempted. A [later fix](wrong-url-answers-empty-list-or-429.md) refuses both servers.
 
 **Test.** `HttpBankProviderTest.isNotReadyWhileAWebApplicationAnswersEveryGet`, with the empty page.

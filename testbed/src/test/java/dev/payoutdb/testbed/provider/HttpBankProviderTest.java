@@ -194,7 +194,7 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"<html>Portal</html>", "{\"status\": \"ok\"}", ""})
+    @ValueSource(strings = {"<html>Portal</html>", "{\"status\": \"ok\"}", "", "{\"data\": []}", "{\"receipts\": []}"})
     void isNotReadyWhileAWebApplicationAnswersEveryGet(String page) throws IOException {
         AtomicInteger probeCount = new AtomicInteger();
         HttpServer site = startServer(exchange -> {
@@ -209,11 +209,49 @@ class HttpBankProviderTest extends AdapterFixture {
         }
     }
 
+    @Test
+    void isNotReadyWhileAnUnknownServerThrottlesEveryRequest() throws IOException {
+        AtomicInteger probeCount = new AtomicInteger();
+        HttpServer site = startServer(exchange -> {
+            probeCount.incrementAndGet();
+            sendText(exchange, 429, "{}");
+        });
+        try (BankProvider misconfigured = openAdapter(site.getAddress().getPort(), TOKEN)) {
+            await().until(() -> probeCount.get() >= 1);
+            await().during(QUIET_PERIOD).until(() -> !misconfigured.isReady());
+            await().until(() -> misconfigured.getUnreadyReason().contains("429"));
+        } finally {
+            site.stop(0);
+        }
+    }
+
+    @Test
+    void becomesReadyAtABankWithoutLimitsThatThrottlesEverySecondRequest() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer bank = startServer(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            if (requestCount.incrementAndGet() % 2 == 0) {
+                sendText(exchange, 429, "{}");
+                return;
+            }
+            switch (exchange.getRequestURI().getPath()) {
+                case "/v1/receipts" -> sendText(exchange, 200, "{\"data\": []}");
+                case "/v1/receipts/lookup" -> sendText(exchange, 200, "{\"receipts\": []}");
+                default -> sendText(exchange, 404, "{}");
+            }
+        });
+        try (BankProvider throttled = openAdapter(bank.getAddress().getPort(), TOKEN)) {
+            await().until(throttled::isReady);
+        } finally {
+            bank.stop(0);
+        }
+    }
+
     @ParameterizedTest(name = "status={0}")
     @CsvSource({"401, Rejected", "403, Unknown", "404, Unknown"})
     void stopsSendingAtOnceWhenAWrittenSubmissionLosesAccess(int status, String expectedResult) throws Exception {
         AtomicInteger currentStatus = new AtomicInteger(200);
-        HttpServer bank = startServer(exchange -> {
+        HttpServer bank = startServerWithLookups(exchange -> {
             if (exchange.getRequestBody().readAllBytes().length > 0) {
                 currentStatus.set(status);
             }
@@ -234,7 +272,7 @@ class HttpBankProviderTest extends AdapterFixture {
     @ParameterizedTest
     @ValueSource(strings = {"756.1234.5678.97", "0123/4567/8901", "0123\\/4567\\/8901", "jane.doe@examplebank"})
     void masksEveryFormOfAccountNumberInAnError(String accountNumber) throws Exception {
-        HttpServer bank = startServer(exchange -> {
+        HttpServer bank = startServerWithLookups(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
             sendText(
                     exchange,
@@ -250,6 +288,16 @@ class HttpBankProviderTest extends AdapterFixture {
         }
     }
 
+    /** Starts a server whose lookups find no receipt. {@code handler} gets all other requests. */
+    private static HttpServer startServerWithLookups(HttpHandler handler) throws IOException {
+        HttpServer bank = startServer(handler);
+        bank.createContext("/v1/receipts/lookup", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            sendText(exchange, 200, "{\"receipts\": []}");
+        });
+        return bank;
+    }
+
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
         try (exchange) {
             byte[] body = text.getBytes(StandardCharsets.UTF_8);
@@ -262,7 +310,7 @@ class HttpBankProviderTest extends AdapterFixture {
     @ValueSource(ints = {200, 307, 308, 408, 413, 503})
     void treatsAnUnusableReplyAsUnknownAndFollowsNoRedirect(int status) throws Exception {
         AtomicInteger arrivalCount = new AtomicInteger();
-        HttpServer bank = startServer(exchange -> {
+        HttpServer bank = startServerWithLookups(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
             arrivalCount.addAndGet(isSubmission ? 1 : 0);
             exchange.getResponseHeaders().add("Location", "/v1/submissions");
@@ -292,7 +340,7 @@ class HttpBankProviderTest extends AdapterFixture {
 
     @Test
     void restoresTheRequestSizeAfterA413ThatIsNotProcessed() throws Exception {
-        HttpServer bank = startServer(exchange -> {
+        HttpServer bank = startServerWithLookups(exchange -> {
             boolean isSubmission = exchange.getRequestBody().readAllBytes().length > 0;
             sendText(exchange, isSubmission ? 413 : 200, isSubmission ? "" : "{\"data\": []}");
         });

@@ -5,9 +5,11 @@ import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_THROTTLED
 
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
+import dev.payoutdb.server.gateway.http.ProviderHttpClient.Decoded;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
 import io.vertx.core.Future;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,20 @@ final class ProviderProbe {
     private static final int MAX_REPLY_BYTES = 1 << 20;
     private static final String LIMITS_PATH = "/v1/limits";
     private static final String LOG_PATH = "/v1/receipts?limit=1";
+    private static final String LOOKUP_KEY = "payoutdb-probe";
+
+    /** The requests of a probe, in order. The last two are sent only if the first does not identify the API. */
+    private enum Step {
+        LIMITS("GET " + LIMITS_PATH),
+        LOG("GET " + LOG_PATH),
+        LOOKUP("POST /v1/receipts/lookup");
+
+        private final String requestLine;
+
+        Step(String requestLine) {
+            this.requestLine = requestLine;
+        }
+    }
 
     private final ProviderHttpClient client;
     private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
@@ -35,6 +51,10 @@ final class ProviderProbe {
     private volatile String failure = "No probe has been answered yet";
     private volatile boolean requested;
     private boolean probing;
+    private boolean hasPassed;
+    /** A throttled probe resumes at the throttled request, because a rate limit may never admit all three in succession. */
+    private Step firstStep = Step.LIMITS;
+
     private long lastProbeAtNanos = System.nanoTime();
     private long intervalMs;
 
@@ -72,29 +92,58 @@ final class ProviderProbe {
             return;
         }
         probing = true;
-        Future<String> _ = sendProbe(LIMITS_PATH)
-                .compose(this::findFailure)
-                .otherwise(Throwable::toString)
-                .onSuccess(this::recordResult);
+        Step step = firstStep;
+        firstStep = Step.LIMITS;
+        Future<String> _ = runStep(step).otherwise(Throwable::toString).onSuccess(newFailure -> {
+            if (firstStep.compareTo(step) > 0) {
+                backoff.resetDelay();
+            }
+            recordResult(newFailure);
+        });
     }
 
-    private Future<Reply> sendProbe(String path) {
-        return client.sendWithoutPermit(() -> client.sendGet(path, timeout, MAX_REPLY_BYTES));
+    /** Runs {@code step} and those that must follow it. Returns why the provider is unusable, or an empty string. */
+    private Future<String> runStep(Step step) {
+        return client.sendWithoutPermit(() -> sendProbe(step)).compose(reply -> findFailure(step, reply));
     }
 
-    /** Returns why the provider is unusable, or an empty string. */
-    private Future<String> findFailure(Reply limitsReply) {
-        int status = limitsReply.status();
-        boolean lacksEndpoint =
-                (status >= 400 && status < 500 && status != 401 && status != 403 && status != STATUS_THROTTLED)
-                        || (status == STATUS_OK && !isLimitsReply(limitsReply));
-        if (!lacksEndpoint) {
-            return Future.succeededFuture(describeFailure(LIMITS_PATH, limitsReply));
+    private Future<Reply> sendProbe(Step step) {
+        return switch (step) {
+            case LIMITS -> client.sendGet(LIMITS_PATH, timeout, MAX_REPLY_BYTES);
+            case LOG -> client.sendGet(LOG_PATH, timeout, MAX_REPLY_BYTES);
+            case LOOKUP ->
+                client.sendLookup(
+                        List.of(LOOKUP_KEY),
+                        "",
+                        timeout,
+                        MAX_REPLY_BYTES,
+                        reply -> Future.succeededFuture(new Decoded<>(reply, true)));
+        };
+    }
+
+    private Future<String> findFailure(Step step, Reply reply) {
+        int status = reply.status();
+        if (status == STATUS_THROTTLED) {
+            // Any server can throttle. See journal/bugs/wrong-url-answers-empty-list-or-429.md.
+            if (hasPassed || isLimitsReply(reply)) {
+                return Future.succeededFuture("");
+            }
+            firstStep = step;
+            return describeFailure(step, reply);
         }
-        // The endpoint is optional, but a wrong URL gives the same reply. So a required one must have answered too.
-        return failure.isEmpty()
-                ? Future.succeededFuture("")
-                : sendProbe(LOG_PATH).map(ProviderProbe::describeLogFailure);
+        boolean lacksEndpoint = step == Step.LIMITS && status >= 400 && status < 500 && status != 401 && status != 403;
+        if (status != STATUS_OK && !lacksEndpoint) {
+            return describeFailure(step, reply);
+        }
+        return switch (step) {
+            // The endpoint is optional, but a wrong URL gives the same reply. So the required ones must answer too.
+            case LIMITS ->
+                failure.isEmpty() || (status == STATUS_OK && isLimitsReply(reply))
+                        ? Future.succeededFuture("")
+                        : runStep(Step.LOG);
+            case LOG -> hasReceiptList(reply, "data") ? runStep(Step.LOOKUP) : describeMissingList(step);
+            case LOOKUP -> hasReceiptList(reply, "receipts") ? Future.succeededFuture("") : describeMissingList(step);
+        };
     }
 
     /** A web application or another API may answer every GET with its own page, its own JSON or no body. */
@@ -103,21 +152,21 @@ final class ProviderProbe {
                 || reply.headers().contains("Max-Requests-Per-Second");
     }
 
-    private static String describeLogFailure(Reply reply) {
-        return reply.status() == STATUS_OK
-                        && !(ProviderJson.decodeReceipts(reply.body().getBytes(), "data") instanceof ReadResult.Page)
-                ? "GET %s got no page of the receipt log. Check provider.url.".formatted(LOG_PATH)
-                : describeFailure(LOG_PATH, reply);
+    private static boolean hasReceiptList(Reply reply, String listField) {
+        return ProviderJson.decodeReceipts(reply.body().getBytes(), listField) instanceof ReadResult.Page;
     }
 
-    private static String describeFailure(String path, Reply reply) {
-        return reply.status() == STATUS_OK || reply.status() == STATUS_THROTTLED
-                ? ""
-                : "GET %s got %s".formatted(path, reply.describeError());
+    private static Future<String> describeMissingList(Step step) {
+        return Future.succeededFuture(step.requestLine + " got no list of receipts. Check provider.url.");
+    }
+
+    private static Future<String> describeFailure(Step step, Reply reply) {
+        return Future.succeededFuture(step.requestLine + " got " + reply.describeError());
     }
 
     private void recordResult(String newFailure) {
         if (newFailure.isEmpty()) {
+            hasPassed = true;
             backoff.resetDelay();
         } else if (!newFailure.equals(failure)) {
             LOG.warn("The provider is unavailable, so this gateway does not pull: {}", newFailure);
