@@ -15,6 +15,6 @@ text becomes an invalid receipt, which stops that key and shows as a conflict. A
 | Guess which quotes to escape, and accept the receipt | A name that ends in a backslash makes the guess swallow the next fields, which move money. |
 | Read the page again with `limit=1` | Lookups have no limit, and the cursor is in the broken reply. |
 
-**Cost.** That payout needs an operator, although the bank probably paid it. `audit` has its own parser, and still stops with an error at such a page.
+**Cost.** That payout needs an operator, although the bank probably paid it. `audit` has its own parser, and stopped with an error at such a page until a [later fix](audit-stops-at-broken-entry.md).
 
 **Test.** In `ProviderJsonTest`: `keepsTheOtherReceiptsBesideAnUnescapedQuote`, `losesNoKeyToRandomPunctuationInNames` and `failsAPageThatIsCutAtAnyOffset`.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.PayoutState;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -15,7 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the receipt log of a provider that has the simulated provider's API. It cannot submit. */
 public final class ProviderClient implements AutoCloseable {
+    /** A {@link ReplyRepairer} gives this field to an entry that stands for broken JSON. Such a receipt is invalid. */
+    public static final String BROKEN_ENTRY_FIELD = "payoutdb_broken_entry";
+
+    private static final String LOOKUP_PATH = "/v1/receipts/lookup";
+
     private final RequestExecutor executor;
+
+    /** Rewrites the body of each successful reply before it is decoded. */
+    @FunctionalInterface
+    public interface ReplyRepairer {
+        /** Returns {@code json}, whose receipts are in {@code listField}, as standard JSON. An exception fails the attempt. */
+        byte[] repairReply(byte[] json, String listField) throws IOException;
+    }
 
     /**
      * One arrival at the provider, or the return of its money.
@@ -52,7 +65,15 @@ public final class ProviderClient implements AutoCloseable {
             @Nullable List<Receipt> receipts, @Nullable String nextCursor) {}
 
     public ProviderClient(ClientOptions options) {
-        executor = new RequestExecutor(options, Transport.ServerKind.PROVIDER);
+        this(options, (json, listField) -> json);
+    }
+
+    public ProviderClient(ClientOptions options, ReplyRepairer repairer) {
+        executor = new RequestExecutor(
+                options,
+                Transport.ServerKind.PROVIDER,
+                (request, body) ->
+                        repairer.repairReply(body, request.target().equals(LOOKUP_PATH) ? "receipts" : "data"));
     }
 
     /** Lists the log in order, after {@code afterReceiptId} or from its start. */
@@ -77,7 +98,7 @@ public final class ProviderClient implements AutoCloseable {
         while (true) {
             ApiRequest request = new ApiRequest(
                     ApiRequest.Kind.READ,
-                    "/v1/receipts/lookup",
+                    LOOKUP_PATH,
                     cursor == null
                             ? Map.of("idempotency_keys", keys)
                             : Map.of("idempotency_keys", keys, "cursor", cursor),

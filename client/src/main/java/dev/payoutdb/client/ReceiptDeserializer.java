@@ -37,6 +37,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         String returnedReceiptId = "";
         long amountMinor = 0;
         boolean hasAmount = false;
+        boolean isBroken = false;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
             switch (name) {
@@ -51,12 +52,15 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
                     hasAmount = !parser.hasToken(JsonToken.VALUE_NULL);
                     amountMinor = readLong(parser);
                 }
+                case ProviderClient.BROKEN_ENTRY_FIELD -> isBroken = true;
                 default -> {}
             }
             parser.skipChildren();
         }
         String invalidReason;
-        if (receiptId.isEmpty()) {
+        if (isBroken) {
+            invalidReason = "its JSON structure is broken";
+        } else if (receiptId.isEmpty()) {
             invalidReason = "receipt_id is missing or unreadable";
         } else if (result.equals("returned") && !returnedReceiptId.isEmpty() && (!hasAmount || amountMinor > 0)) {
             // A return need not echo its payout.

@@ -25,8 +25,8 @@ final class RequestExecutor implements AutoCloseable {
     private final RetryPolicy retryPolicy;
     private final int batchSize;
 
-    RequestExecutor(ClientOptions options, Transport.ServerKind serverKind) {
-        transport = new Transport(options, serverKind);
+    RequestExecutor(ClientOptions options, Transport.ServerKind serverKind, ReplyReader.BodyFilter bodyFilter) {
+        transport = new Transport(options, serverKind, bodyFilter);
         retryPolicy = new RetryPolicy(options);
         batchSize = options.batchSize;
     }

@@ -56,6 +56,7 @@ final class Transport implements AutoCloseable {
     private final Duration requestTimeout;
     private final HttpClient httpClient;
     private final ServerKind serverKind;
+    private final ReplyReader.BodyFilter bodyFilter;
     private final RouterSelector selector;
     private final Map<String, CompletableFuture<?>> openAttempts = new ConcurrentHashMap<>();
     private volatile boolean isClosed;
@@ -69,7 +70,7 @@ final class Transport implements AutoCloseable {
     /** The result of an attempt: {@code value} or {@code problem}. */
     record Reply<T>(@Nullable T value, @Nullable Problem problem, Duration retryAfter) {}
 
-    Transport(ClientOptions options, ServerKind serverKind) {
+    Transport(ClientOptions options, ServerKind serverKind, ReplyReader.BodyFilter bodyFilter) {
         // The JDK takes an empty value for true.
         String jdkRetry = System.getProperty(JDK_RETRY_PROPERTY, "false");
         if (jdkRetry.isEmpty() || Boolean.parseBoolean(jdkRetry)) {
@@ -80,6 +81,7 @@ final class Transport implements AutoCloseable {
                 .map(url -> url.toString().replaceAll("/+$", ""))
                 .toList();
         this.serverKind = serverKind;
+        this.bodyFilter = bodyFilter;
         selector = new RouterSelector(baseUrls.size(), System::nanoTime);
         authorization = "Bearer " + options.token;
         requestTimeout = options.requestTimeout;
@@ -147,7 +149,12 @@ final class Transport implements AutoCloseable {
                 sentTokens,
                 HttpResponse.BodyHandlers.ofByteArray(),
                 response -> ReplyReader.readReply(
-                        request, response, isAuthentic(response.headers(), requestId), tokenListener, type));
+                        request,
+                        response,
+                        isAuthentic(response.headers(), requestId),
+                        tokenListener,
+                        bodyFilter,
+                        type));
     }
 
     private <B, T> Reply<T> sendAttempt(

@@ -103,15 +103,17 @@ public final class AuditCommand extends OperatorCommand {
         ClientOptions providerOptions = createProviderOptions();
         AuditReport report;
         try (Closer closer = Closer.create();
-                ProviderClient provider = new ProviderClient(providerOptions);
+                ProviderClient provider = new ProviderClient(providerOptions, ProviderReplies::repairReply);
                 PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
             List<ProviderClient> retiredProviders = new ArrayList<>();
             for (Map.Entry<URI, Path> retired : tokenFilesByRetiredUrl.entrySet()) {
-                ProviderClient retiredProvider = new ProviderClient(new ClientOptions(
-                                List.of(retired.getKey()),
-                                Files.readString(retired.getValue()).strip())
-                        .setCaFile(providerCaFile)
-                        .setRetryTimeout(getRetryTimeout()));
+                ProviderClient retiredProvider = new ProviderClient(
+                        new ClientOptions(
+                                        List.of(retired.getKey()),
+                                        Files.readString(retired.getValue()).strip())
+                                .setCaFile(providerCaFile)
+                                .setRetryTimeout(getRetryTimeout()),
+                        ProviderReplies::repairReply);
                 closer.register(retiredProvider::close);
                 retiredProviders.add(retiredProvider);
             }

@@ -13,6 +13,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -36,6 +38,9 @@ final class Auditor {
     private volatile @Nullable String lastReceiptId;
     /** The invalid receipts without an ID at the end of the log, which the next scan lists again. */
     private final AtomicInteger countAfterLastReceiptId = new AtomicInteger();
+
+    /** The invalid receipts without a usable key that some partition has. A lookup of any partition can return them again. */
+    private final Set<AuditRecord> unattributedReceipts = ConcurrentHashMap.newKeySet();
 
     Auditor(AuditSources sources, Duration settleTimeout, SpillPartitions<AuditRecord> partitions) {
         this.sources = sources;
@@ -68,6 +73,9 @@ final class Auditor {
             repeatedCount.addAndGet(-skippedCount);
             pageConsumer.accept(page.subList(skippedCount, page.size()));
             for (AuditRecord receipt : page) {
+                if (receipt.key().isEmpty()) {
+                    unattributedReceipts.add(receipt);
+                }
                 if (receipt.receiptId().isEmpty()) {
                     countAfterLastReceiptId.incrementAndGet();
                 } else {
@@ -118,8 +126,13 @@ final class Auditor {
 
     private void lookUpReceipts(Map<String, KeyRecords> keys, List<List<String>> batches) {
         for (List<String> batch : batches) {
-            sources.lookUpReceipts(batch)
-                    .forEach(receipt -> requireNonNull(keys.get(receipt.key())).addIfAbsent(receipt));
+            for (AuditRecord receipt : sources.lookUpReceipts(batch)) {
+                if (receipt.isValid() || batch.contains(receipt.key())) {
+                    requireNonNull(keys.get(receipt.key())).addIfAbsent(receipt);
+                } else if (unattributedReceipts.add(receipt)) {
+                    keys.computeIfAbsent(receipt.key(), KeyRecords::new).addIfAbsent(receipt);
+                }
+            }
         }
     }
 

@@ -130,8 +130,6 @@ record HttpAuditSources(
                 .flatMap(bank -> bank.lookUpReceipts(keys).stream())
                 .filter(receipt -> !keylessReturns.addIfKeyless(receipt))
                 .map(AuditRecord::fromReceipt)
-                // The scan of the log reports the invalid ones.
-                .filter(AuditRecord::isValid)
                 .toList();
     }
 }

@@ -4,7 +4,6 @@ import dev.payoutdb.client.model.PayoutState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The payout and the receipts of one key. */
@@ -47,9 +46,9 @@ final class KeyRecords {
         }
     }
 
-    /** Adds a valid receipt from a lookup, unless the scan or an earlier lookup has found it. */
+    /** Adds a receipt from a lookup, unless the scan or an earlier lookup has found it. */
     void addIfAbsent(AuditRecord receipt) {
-        if (receipt.isReturn() || !receipts.contains(receipt)) {
+        if (receipt.isReturn() || !(receipt.isValid() ? receipts : invalidReceipts).contains(receipt)) {
             add(receipt);
         }
     }
@@ -100,14 +99,21 @@ final class KeyRecords {
         }
         invalidReceipts.forEach(
                 receipt -> findings.add(new Finding(Finding.Kind.INVALID_RECEIPT, key, describeReceipt(receipt))));
-        int arrivalCount = receipts.size() + invalidReceipts.size();
+        // An entry beside broken JSON can be invalid in the log, and valid in a lookup.
+        List<AuditRecord> arrivals = new ArrayList<>(receipts);
+        for (AuditRecord invalid : invalidReceipts) {
+            if (receipts.stream().noneMatch(receipt -> receipt.receiptId().equals(invalid.receiptId()))) {
+                arrivals.add(invalid);
+            }
+        }
+        int arrivalCount = arrivals.size();
         // All receipts without a readable key are under the empty one.
         if (arrivalCount > 1 && !key.isEmpty()) {
             findings.add(new Finding(
                     Finding.Kind.DUPLICATE,
                     key,
                     arrivalCount + " arrivals: "
-                            + Stream.concat(receipts.stream(), invalidReceipts.stream())
+                            + arrivals.stream()
                                     .limit(10)
                                     .map(KeyRecords::describeReceipt)
                                     .collect(Collectors.joining("; "))));

@@ -43,6 +43,18 @@ class InvalidReceiptTest {
                 Arguments.of(OTHER.replace("USD", "ZZZ"), "b", "currency"),
                 Arguments.of(OTHER.replace("paid", "pending"), "b", "result"),
                 Arguments.of(OTHER.replace("\"r2\"", "null"), "b", "receipt_id"),
+                Arguments.of(addName(OTHER, "O\"Neil"), "b", "receipt r2 is invalid: its JSON structure is broken"),
+                Arguments.of(addName(OTHER, "Neil\\"), "b", "JSON structure"),
+                Arguments.of(addName(OTHER, "Neil\"}]}"), "b", "JSON structure"),
+                Arguments.of(OTHER.replace("\"b\"", "\"c\"d\""), "", "JSON structure"),
+                Arguments.of(OTHER.replace("r2", "r\"2"), "b", "JSON structure"),
+                Arguments.of(
+                        addName(OTHER.replace("\"paid\"", "\"returned\", \"returned_receipt_id\": \"r0\""), "O\"Neil"),
+                        "b",
+                        "JSON structure"),
+                Arguments.of(OTHER.replace("r2", "r\\x2"), "b", "receipt_id"),
+                Arguments.of(OTHER.replace("\"b\"", "\"b\u00c3\""), "", "idempotency_key"),
+                Arguments.of(OTHER.replace("100", "NaN"), "b", "amount_minor"),
                 Arguments.of("null", "", "not a JSON object"),
                 Arguments.of("[{}]", "", "not a JSON object"));
     }
@@ -79,6 +91,38 @@ class InvalidReceiptTest {
         String receipt = VALID.replace("paid", "PAID").replace("USD", "usd").replace("}", ", \"name\": \"M\u00c3\"}");
 
         assertThat(runAudit(List.of(receipt), 0).get("balanced").asBoolean()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A\tB", "A\\xB", "A\\u12"})
+    void ignoresAMalformedStringThatMovesNoMoney(String name) throws IOException {
+        assertThat(runAudit(List.of(addName(VALID, name)), 0).get("balanced").asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    void isNotBalancedIfANameClosesTheReplyBeforeASecondArrival() throws IOException {
+        assertThat(runAudit(List.of(addName(VALID, "Neil\"}]}"), VALID.replace("r1", "r2")))
+                        .findValuesAsText("kind"))
+                .contains("duplicate", "invalid_receipt");
+    }
+
+    @Test
+    void countsAReceiptOnceThatIsBrokenInTheLogAndIntactInALookup() throws IOException {
+        assertThat(runAudit(List.of(VALID, OTHER.substring(1))).findValuesAsText("kind"))
+                .containsOnly("invalid_receipt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"a\", \"name\": \"O\"Neil\"", "\"a\"x\"", "[\"a\"]"})
+    void findsAnInvalidReceiptThatOnlyALookupReturns(String keyText) throws IOException {
+        HttpServer retired = startServer(List.of(OTHER.replace("\"b\"", keyText)));
+        try {
+            assertThat(runAudit(List.of(VALID), 4, formatRetiredOption(retired)).findValuesAsText("kind"))
+                    .containsOnlyOnce("invalid_receipt");
+        } finally {
+            retired.stop(0);
+        }
     }
 
     @Test
@@ -149,8 +193,7 @@ class InvalidReceiptTest {
     void countsTheReceiptsOfARetiredProvider() throws IOException {
         HttpServer retired = startServer(List.of(VALID));
         try {
-            String option = "--retired-provider=http://127.0.0.1:%d=%s"
-                    .formatted(retired.getAddress().getPort(), directory.resolve("token"));
+            String option = formatRetiredOption(retired);
 
             assertThat(runAudit(List.of(), 0, option).get("balanced").asBoolean())
                     .isTrue();
@@ -159,6 +202,16 @@ class InvalidReceiptTest {
         } finally {
             retired.stop(0);
         }
+    }
+
+    private String formatRetiredOption(HttpServer retired) {
+        return "--retired-provider=http://127.0.0.1:%d=%s"
+                .formatted(retired.getAddress().getPort(), directory.resolve("token"));
+    }
+
+    /** Returns {@code receipt} with a further field, whose value {@code name} is not escaped. */
+    private static String addName(String receipt, String name) {
+        return receipt.replace("}", ", \"name\": \"" + name + "\"}");
     }
 
     private static HttpServer startServer(List<String> log) throws IOException {

@@ -2,12 +2,13 @@ package dev.payoutdb.server.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.json.BrokenEntries;
+import dev.payoutdb.core.json.MalformedJson;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
@@ -18,7 +19,6 @@ import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -89,7 +89,8 @@ public final class ProviderJson {
     /** The log never drops an entry, so one malformed value must not fail its page. */
     private static ReadResult decodeMalformedReceipts(byte[] json, String listField) {
         try {
-            ReadResult read = readLenientPage(MalformedJson.replaceInvalidSequences(json), listField);
+            ReadResult read = MalformedJson.readRepairedReply(
+                    json, listField, repaired -> readPage(MalformedJson.LENIENT_FACTORY, repaired, listField));
             return read instanceof ReadResult.Page(List<Receipt> receipts, String nextCursor)
                     ? new ReadResult.Page(
                             receipts.stream()
@@ -99,17 +100,6 @@ public final class ProviderJson {
                     : read;
         } catch (IOException e) {
             return new ReadResult.Failed(PayoutJson.describeSyntaxError(e));
-        }
-    }
-
-    private static ReadResult readLenientPage(byte[] json, String listField) throws IOException {
-        try {
-            return readPage(MalformedJson.LENIENT_FACTORY, json, listField);
-        } catch (IOException e) {
-            byte[] repaired = BrokenEntries.replaceBrokenEntries(new String(json, StandardCharsets.UTF_8), listField)
-                    .orElseThrow(() -> e)
-                    .getBytes(StandardCharsets.UTF_8);
-            return readPage(MalformedJson.LENIENT_FACTORY, repaired, listField);
         }
     }
 
@@ -161,10 +151,7 @@ public final class ProviderJson {
                     parser.skipChildren();
                 }
             }
-            // An unescaped value can close the list and the reply early, which would hide the later receipts.
-            if (parser.nextToken() != null) {
-                throw new JsonParseException(parser, "The reply continues after its closing brace");
-            }
+            MalformedJson.requireEndOfInput(parser);
             if (hasMore && nextCursor.isEmpty()) {
                 return new ReadResult.Failed("The reply announces more receipts, but has no usable next_cursor");
             }

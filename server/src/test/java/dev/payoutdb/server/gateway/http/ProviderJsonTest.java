@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderJsonTest {
     private static final String VALID_RECEIPT = """
@@ -58,6 +59,14 @@ class ProviderJsonTest {
         assertThat(receipt.getReturnedReceiptId()).isEqualTo("r1");
         assertThat(receipt.getCode()).isEqualTo("R02");
         assertThat(receipt.getLacksAmount()).isEqualTo(expectedLacksAmount);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It equals a reply that is cut inside a string", withExceptions = AssertionError.class)
+    void readsAReplyWhoseLastStringEndsInABackslash() {
+        byte[] json = "{\"data\": [{\"idempotency_key\": \"a\", \"name\": \"A\\\"}]}".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(ProviderJson.decodeReceipts(json, "data")).isInstanceOf(ReadResult.Page.class);
     }
 
     @Test

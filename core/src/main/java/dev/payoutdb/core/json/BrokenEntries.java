@@ -1,4 +1,4 @@
-package dev.payoutdb.server.gateway.http;
+package dev.payoutdb.core.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
  * at the intact end of the reply. Each key in it gets an invalid entry, so that no receipt counts as missing. See
  * journal/bugs/broken-entry-blocks-receipt-log.md.
  */
-final class BrokenEntries {
+public final class BrokenEntries {
     /** Only the entries that stand for broken text have this field. */
-    static final String MARKER_FIELD = "payoutdb_broken_json";
+    public static final String MARKER_FIELD = "payoutdb_broken_json";
 
     private static final String KEY_FIELD = "idempotency_key";
     private static final String ID_FIELD = "receipt_id";
