@@ -6,7 +6,7 @@
 
 **Cause.** The new check of the amount's header knew every code of the JDK, including the withdrawn Andorran peseta. It also compared symbols without normalizing them.
 
-**Fix.** It ignores withdrawn currencies, in which no payout is accepted anyway, and normalizes full-width symbols.
+**Fix.** It ignores withdrawn currencies, in which no payout is accepted anyway, and normalizes full-width symbols. Both [went too far](withdrawn-currency-in-amount-header.md).
 
 **Cost.** None.
 

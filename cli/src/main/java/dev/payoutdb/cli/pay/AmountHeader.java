@@ -2,7 +2,6 @@ package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
-import dev.payoutdb.core.payout.CurrencyRules;
 import java.text.DecimalFormatSymbols;
 import java.text.Normalizer;
 import java.util.Currency;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +28,19 @@ final class AmountHeader {
 
     /** These codes name a currency only in capitals. */
     private static final Set<String> CODES_THAT_ARE_WORDS =
-            Set.of("all", "bam", "bob", "cop", "cup", "gel", "mad", "mop", "pen", "rub", "sos", "std", "top", "try");
+            Set.of("all", "bam", "bob", "cop", "cup", "gel", "mad", "mop", "pen", "rub", "sos", "top", "try");
+
+    /** These withdrawn codes are also words or names, so they name a currency only in capitals, and at the end or before a closing bracket. */
+    private static final Set<String> AMBIGUOUS_WITHDRAWN_CODES = Set.of(
+            "AFA", "ATS", "BEF", "CSD", "DEM", "ESP", "FIM", "LTL", "LVL", "MTL", "PTE", "ROL", "SDD", "SIT", "STD",
+            "TPE", "USS", "YUM");
+
+    /** In a header, the code of the Andorran peseta is always the payroll vendor. */
+    private static final String VENDOR_CODE = "ADP";
+
+    /** The JDK's locales spell these symbols with letters. */
+    private static final Map<String, Set<String>> CODES_BY_SYMBOL = Map.of(
+            "₨", Set.of("INR", "LKR", "MUR", "NPR", "PKR", "SCR"), "\uFDFC", Set.of("IRR", "OMR", "QAR", "SAR", "YER"));
 
     private final Map<Currency, String> symbolsByCurrency = new ConcurrentHashMap<>();
     private final String text;
@@ -54,14 +66,26 @@ final class AmountHeader {
                                 .filter(Objects::nonNull))
                 .toList();
         currencies = Currency.getAvailableCurrencies().stream()
-                .filter(currency -> !CurrencyRules.isWithdrawn(currency.getCurrencyCode()))
-                .filter(currency -> words.stream().anyMatch(word -> isCodeOf(currency, word)))
+                .filter(currency -> hasCode(text, words, currency))
                 .toList();
     }
 
-    /** Replaces full-width symbols, such as the yen sign of Japanese Windows. */
+    private static boolean hasCode(String text, List<String> words, Currency currency) {
+        String code = currency.getCurrencyCode();
+        return !code.equals(VENDOR_CODE)
+                && words.stream().anyMatch(word -> isCodeOf(currency, word))
+                && (!AMBIGUOUS_WITHDRAWN_CODES.contains(code)
+                        || Pattern.compile(code + "\\s*([)\\]]|$)")
+                                .matcher(text)
+                                .find());
+    }
+
+    /** Replaces full-width symbols, such as the yen sign of Japanese Windows. It keeps those that NFKC turns into letters. */
     private static String normalizeSymbols(String text) {
-        return Normalizer.normalize(text, Normalizer.Form.NFKC);
+        return CURRENCY_SYMBOL.matcher(text).replaceAll(match -> {
+            String symbol = Normalizer.normalize(match.group(), Normalizer.Form.NFKC);
+            return Matcher.quoteReplacement(CURRENCY_SYMBOL.matcher(symbol).matches() ? symbol : match.group());
+        });
     }
 
     private static boolean isCodeOf(Currency currency, String word) {
@@ -83,13 +107,16 @@ final class AmountHeader {
                         .collect(Collectors.joining());
     }
 
+    private boolean isSymbolOf(Currency currency, String symbol) {
+        return CODES_BY_SYMBOL.getOrDefault(symbol, Set.of()).contains(currency.getCurrencyCode())
+                || symbolsByCurrency
+                        .computeIfAbsent(currency, AmountHeader::findSymbols)
+                        .contains(symbol);
+    }
+
     void checkCurrency(Currency currency) throws InvalidRowException {
         if ((!currencies.isEmpty() && !currencies.contains(currency))
-                || (!symbols.isEmpty()
-                        && symbols.stream()
-                                .noneMatch(
-                                        symbolsByCurrency.computeIfAbsent(currency, AmountHeader::findSymbols)
-                                                ::contains))) {
+                || (!symbols.isEmpty() && symbols.stream().noneMatch(symbol -> isSymbolOf(currency, symbol)))) {
             throw new InvalidRowException(
                     "currency is %s, but the amount's header \"%s\" names another currency".formatted(currency, text));
         }

@@ -464,6 +464,15 @@ class PayrollFileTest {
         "amount_minor,5",
         "Amount (€),5",
         "ADP Net Pay,0",
+        "Net Pay (ADP),0",
+        "ATS Net Pay,0",
+        "ACME PTE LTD NET PAY,0",
+        "Netto mtl,0",
+        "Net (BGN),5",
+        "HRK Net,5",
+        "net_pay_sll,5",
+        "Net DEM,5",
+        "Net (STD) per month,5",
         "Net EUR,5",
         "Amount ($),0",
         "net_pay_eur,5",
@@ -482,11 +491,28 @@ class PayrollFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0", "￥,JPY,0"})
+    @CsvSource({
+        "€,SEK,5",
+        "$,CHF,5",
+        "£,PLN,5",
+        "$,CLP,0",
+        "₱,PHP,0",
+        "￥,JPY,0",
+        "₨,EUR,5",
+        "₨,PKR,0",
+        "₨,INR,0",
+        "₨,NPR,0",
+        "﷼,EUR,5",
+        "﷼,SAR,0",
+        "BGN,EUR,5",
+        "SLL,SLE,5",
+        "SLE,SLE,0"
+    })
     void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
         runDryRun(
                         PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),
-                        "--pay-run=jan")
+                        "--pay-run=jan",
+                        "--column=amount=Amount (%s)".formatted(symbol))
                 .expectExit(expectedExitCode);
     }
 
