@@ -14,6 +14,7 @@ applies only while the run awaits its correction. That ends when most of its sto
 
 **Corrections.** A second model broke this twice. With one shard down, 11 of 60 workers were paid again: a bulk lookup needs each earlier key's claim shard, and a failed one was left out. Such a
 payout is now read through its account, or the row waits. And next month's rerun was refused, because its own payouts hid the correction, so the check now looks past them.
+Later, [a rerun without a run ID](corrected-rerun-counts-as-correction.md) and [the sample of 1,000 rows](cancelled-run-missed-by-the-sample.md) each paid twice.
 
 **Cost.** Up to 6 lookups for each of the first 1,000 rows, and one sum of each earlier run that has an equal wage.
 

@@ -2,6 +2,7 @@ package dev.payoutdb.cli.pay;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
@@ -15,6 +16,7 @@ import dev.payoutdb.client.model.PayoutState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,22 +44,34 @@ final class CancelledRuns {
 
     private final @Nullable String payRun;
     private final Map<String, Optional<OpenRun>> openRunsById = new ConcurrentHashMap<>();
-    private volatile boolean hasOpenRun;
+
+    /** The file's keys that pay an account's stopped wages of one amount, by the key of the newest of those. */
+    private final Map<String, Set<String>> fileKeysByStoppedKey = new ConcurrentHashMap<>();
+
+    /** The sorted hashes of the file's keys, which take 8 bytes for each row. */
+    private volatile long[] fileKeyHashes = new long[0];
 
     /** {@code payRun} is the run of the file, if it has one. */
     CancelledRuns(@Nullable String payRun) {
         this.payRun = payRun;
     }
 
-    /** Returns whether a row so far has had the amount of a payout of a cancelled run that awaits its correction. */
-    boolean hasOpenRun() {
-        return hasOpenRun;
+    /** Sets the file's {@code keyCount} keys, which identify the payouts of its earlier attempts. Call it before the first check. */
+    void setFileKeys(Iterator<String> keys, int keyCount) {
+        long[] hashes = new long[keyCount];
+        Arrays.setAll(hashes, _ -> hashKey(keys.next()));
+        Arrays.sort(hashes);
+        fileKeyHashes = hashes;
+    }
+
+    private static long hashKey(String key) {
+        return Hashing.farmHashFingerprint64().hashUnencodedChars(key).asLong();
     }
 
     /**
      * Returns the payout that {@code request} would repeat, or null. It throws if the payout's run cannot be read.
      *
-     * @param newRequests the file's new requests for the account, which include {@code request}
+     * @param newRequests the batch's new requests for the account, which include {@code request}
      * @param history the account's newest payouts, newest first
      */
     @Nullable
@@ -65,31 +80,53 @@ final class CancelledRuns {
         List<Payout> equalPayouts = history.stream()
                 .filter(payout -> payout.amountMinor() == request.amountMinor()
                         && payout.currency().equals(request.currency())
-                        && payout.replaces() == null
-                        && !isInFileRun(payout))
+                        && payout.replaces() == null)
                 .toList();
-        String runId = equalPayouts.isEmpty() ? null : equalPayouts.getFirst().payRunId();
-        OpenRun run = runId == null
-                ? null
-                : openRunsById
-                        .computeIfAbsent(runId, _ -> readOpenRun(client, runId))
-                        .orElse(null);
-        if (run == null) {
+        for (Payout payout : equalPayouts) {
+            String runId = payout.payRunId();
+            Optional<OpenRun> run = runId == null || runId.equals(payRun)
+                    ? Optional.empty()
+                    : openRunsById.computeIfAbsent(runId, _ -> readOpenRun(client, runId));
+            if (run.isPresent()) {
+                return findTooLatePayout(run.get(), request, newRequests, equalPayouts);
+            }
+            if (!isInFile(payout)) {
+                return null;
+            }
+        }
+        return null;
+    }
+
+    /** Returns a payout that {@code run} has not stopped, if the file has more wages equal to {@code request} than it has stopped. */
+    private @Nullable Payout findTooLatePayout(
+            OpenRun run, PayoutRequest request, List<PayoutRequest> newRequests, List<Payout> equalPayouts) {
+        List<Payout> runPayouts = equalPayouts.stream()
+                .filter(payout -> run.summary().payRunId().equals(payout.payRunId()))
+                .toList();
+        List<Payout> stoppedPayouts = runPayouts.stream()
+                .filter(payout -> isStopped(payout, run.summary()))
+                .toList();
+        if (stoppedPayouts.size() == runPayouts.size()) {
             return null;
         }
-        hasOpenRun = true;
-        List<Payout> runPayouts = equalPayouts.stream()
-                .filter(payout -> Objects.equals(payout.payRunId(), runId))
-                .toList();
-        long stoppedCount = runPayouts.stream()
-                .filter(payout -> isStopped(payout, run.summary()))
-                .count();
-        long requestCount = newRequests.stream()
-                .filter(other -> other.amountMinor() == request.amountMinor()
-                        && other.currency().equals(request.currency()))
-                .count();
+        if (!stoppedPayouts.isEmpty()) {
+            // The equal wages may be spread over batches and attempts.
+            Set<String> fileKeys = fileKeysByStoppedKey.computeIfAbsent(
+                    stoppedPayouts.getFirst().idempotencyKey(), _ -> ConcurrentHashMap.newKeySet());
+            newRequests.stream()
+                    .filter(other -> other.amountMinor() == request.amountMinor()
+                            && other.currency().equals(request.currency()))
+                    .forEach(other -> fileKeys.add(other.idempotencyKey()));
+            equalPayouts.stream()
+                    .filter(payout ->
+                            isInFile(payout) && !runPayouts.contains(payout) && EarlierPayments.mayPayWorker(payout))
+                    .forEach(payout -> fileKeys.add(payout.idempotencyKey()));
+            if (fileKeys.size() <= stoppedPayouts.size()) {
+                return null;
+            }
+        }
         return runPayouts.stream()
-                .filter(payout -> requestCount > stoppedCount && !isStopped(payout, run.summary()))
+                .filter(payout -> !isStopped(payout, run.summary()))
                 .filter(payout -> run.hasStoppedPayouts()
                         || payout.createdAt().plus(CORRECTION_PERIOD).isAfter(Instant.now()))
                 .findFirst()
@@ -116,8 +153,10 @@ final class CancelledRuns {
         return payoutsByAccount;
     }
 
-    private boolean isInFileRun(Payout payout) {
-        return payRun != null && payRun.equals(payout.payRunId());
+    /** Returns whether {@code payout} has the file's run or one of its keys. */
+    private boolean isInFile(Payout payout) {
+        return (payRun != null && payRun.equals(payout.payRunId()))
+                || Arrays.binarySearch(fileKeyHashes, hashKey(payout.idempotencyKey())) >= 0;
     }
 
     /** The cancellation of a run writes off those of its payouts that an operator has resolved as cancelled. */
@@ -146,10 +185,11 @@ final class CancelledRuns {
             keysByAccount.put(
                     accountIds.get(index), requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
         }
-        // The file's own payouts may hide the correction.
+        // The file's own payouts are no evidence of a correction, and may hide one.
         List<Payout> newestPayouts = readPayouts(client, keysByAccount).values().stream()
-                .flatMap(history ->
-                        history.stream().filter(payout -> !isInFileRun(payout)).limit(1))
+                .flatMap(history -> history.stream()
+                        .filter(payout -> runId.equals(payout.payRunId()) || !isInFile(payout))
+                        .limit(1))
                 .toList();
         long repaidCount = newestPayouts.stream()
                 .filter(payout -> !runId.equals(payout.payRunId()) && EarlierPayments.mayPayWorker(payout))

@@ -3,6 +3,7 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Tasks;
@@ -90,17 +91,14 @@ final class EarlierPayments {
         uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
     }
 
-    /** Every row counts as sampled until the whole sample has passed, and once a row has shown a cancelled run. */
+    /** Every row counts as sampled until the whole sample has passed. */
     private boolean isSampled(PayrollRow row) {
-        return !hasSamplePassed || cancelledRuns.hasOpenRun() || sampledRows.containsKey(row.rowNumber());
+        return !hasSamplePassed || sampledRows.containsKey(row.rowNumber());
     }
 
-    /**
-     * A replacement needs no comparison, because a shard accepts only one, and only for a failed payout. The run's manifest covers
-     * a derived key that is rewritten by itself.
-     */
-    private boolean needsHistory(PayrollRow row) {
-        return row.request().replaces() == null && (!derivesKeys || isSampled(row));
+    /** A replacement needs no comparison, because a shard accepts only one, and only for a failed payout. */
+    private static boolean needsHistory(PayrollRow row) {
+        return row.request().replaces() == null;
     }
 
     private boolean needsFullComparison(PayrollRow row) {
@@ -140,6 +138,13 @@ final class EarlierPayments {
      */
     void checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems)
             throws IOException, InterruptedException {
+        if (client != null && !allowsRepeatedWages) {
+            cancelledRuns.setFileKeys(
+                    Iterators.transform(
+                            payroll.streamRows().iterator(),
+                            row -> row.request().idempotencyKey()),
+                    uncheckedRowNumbers.cardinality());
+        }
         payroll.rewindRows();
         AtomicBoolean isUnreachable = new AtomicBoolean();
         Tasks.BatchProcessor<PayrollRow> checker = rows -> {
@@ -172,7 +177,7 @@ final class EarlierPayments {
         Map<Long, Problem> errors = new HashMap<>();
         List<PayrollRow> uncheckedRows = selectUncheckedRows(rows);
         List<PayrollRow> comparedRows =
-                uncheckedRows.stream().filter(this::needsHistory).toList();
+                uncheckedRows.stream().filter(EarlierPayments::needsHistory).toList();
         Map<String, List<String>> histories = readHistories(client, comparedRows, errors);
         List<PayrollRow> newRows = new ArrayList<>();
         for (PayrollRow row : comparedRows) {
@@ -184,8 +189,7 @@ final class EarlierPayments {
             }
         }
         if (!allowsRepeatedWages) {
-            compareCancelledRuns(
-                    client, newRows.stream().filter(this::isSampled).toList(), histories, errors);
+            compareCancelledRuns(client, newRows, histories, errors);
         }
         List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories);
         newRows.forEach(row -> candidates.addAll(
