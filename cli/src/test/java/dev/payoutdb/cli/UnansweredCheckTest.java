@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A check that gets no answer at first still decides what a command may send. */
 class UnansweredCheckTest {
@@ -50,6 +52,27 @@ class UnansweredCheckTest {
         router.runCommand("pay", path.toString(), "--pay-run=January").expectExit(4);
 
         assertThat(writeCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X5,x5", "x5,X5", "644,acme-00644"})
+    void paysNoNewAccountWhileAnotherSpellingIsUnavailable(String accountId, String unavailableItem)
+            throws IOException {
+        Path path = Files.writeString(
+                directory.resolve("payroll.csv"),
+                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
+                        + "acme-%1$s,%1$s,1.00,USD,011000015,123,Ann\n".formatted(accountId));
+        ScriptedRouter router = new ScriptedRouter(directory, (endpoint, item) -> {
+            if (!endpoint.endsWith("-lookups")) {
+                return refuseWrite();
+            }
+            return item.asText().equals(unavailableItem) ? ScriptedRouter.UNAVAILABLE : ScriptedRouter.NOT_FOUND;
+        });
+
+        CommandRun run = router.runCommand("pay", path.toString(), "--retry-timeout=0");
+
+        assertThat(writeCount).hasValue(0);
+        run.expectExit(6);
     }
 
     @Test

@@ -117,8 +117,8 @@ final class EarlierPayments {
     }
 
     /**
-     * Returns the keys that a formula would have built from other spellings of the account ID. A rewritten column shows in any sampled
-     * row, so these keys decide nothing while their shard is unavailable, unless a row has been refused.
+     * Returns the keys that a formula would have built from other spellings of the account ID. A rewritten ID is normally a new
+     * account, so the row of a known one waits for the shards of these keys only once a row has been refused.
      */
     private Set<String> listKeysOfRewrittenAccount(PayrollRow row) {
         String key = row.request().idempotencyKey();
@@ -191,7 +191,7 @@ final class EarlierPayments {
         if (!allowsRepeatedWages) {
             compareCancelledRuns(client, newRows, histories, errors);
         }
-        List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories);
+        List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories, errors);
         newRows.forEach(row -> candidates.addAll(
                 listCandidates(row, requireNonNull(histories.get(row.request().accountId())))));
         compareCandidates(client, candidates, errors);
@@ -325,7 +325,7 @@ final class EarlierPayments {
                 candidates.add(new Candidate(
                         row,
                         key,
-                        alternativeKeys.contains(key),
+                        alternativeKeys.contains(key) || history.isEmpty(),
                         payout -> hasSamePayee(request, payout) ? createRepetitionRefusal(row, payout) : null));
             }
             for (String key : selectSimilarKeys(request, history)) {
@@ -345,7 +345,10 @@ final class EarlierPayments {
 
     /** Returns the similar keys of the accounts whose IDs differ only in case from that of a sampled row with a new account. */
     private List<Candidate> listCandidatesOfOtherCase(
-            PayoutdbClient client, List<PayrollRow> rows, Map<String, List<String>> histories) {
+            PayoutdbClient client,
+            List<PayrollRow> rows,
+            Map<String, List<String>> histories,
+            Map<Long, Problem> errors) {
         List<PayrollRow> rowsByIndex = new ArrayList<>();
         List<String> accountIds = new ArrayList<>();
         for (PayrollRow row : rows) {
@@ -366,6 +369,10 @@ final class EarlierPayments {
         List<Candidate> candidates = new ArrayList<>();
         for (int index = 0; index < results.size(); index++) {
             PayrollRow row = rowsByIndex.get(index);
+            Problem error = results.get(index).error();
+            if (error != null && !PayoutLookup.isAbsence(error)) {
+                errors.putIfAbsent(row.rowNumber(), error);
+            }
             List<String> history = requireNonNullElse(results.get(index).idempotencyKeys(), List.of());
             for (String key : selectSimilarKeys(row.request(), history)) {
                 // IDs that differ in case may also be those of two workers.
