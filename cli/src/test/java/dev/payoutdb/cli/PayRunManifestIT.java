@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,8 @@ class PayRunManifestIT extends AbstractCommandTest {
         startCluster(createOptions().setShardCount(2), "east", "west");
         raceTwoSpellings();
         raceTwoFilesOfAddedRows();
+        rerunKilledFileDuringAnotherFile();
+        raceRerunsOfTwoKilledFiles();
         resumeInterruptedRegistration();
         adoptRunWithoutManifest();
         refuseRewrittenKeysOfAFile();
@@ -64,6 +68,41 @@ class PayRunManifestIT extends AbstractCommandTest {
             PayRun run = client.openSession().openPayRun(payRunId).getSummary();
             assertThat(List.of(run.payoutCount(), run.missingCount())).containsExactly(40L, 0L);
         }
+    }
+
+    private void rerunKilledFileDuringAnotherFile() throws Exception {
+        PayRunClient run = client.openSession().openPayRun("rerun");
+        run.registerKeys(List.of("rerun:00629"), false);
+        run.registerKeys(createKeys("rerun:6%02d", 30), true);
+        Path path = Files.writeString(directory.resolve("rerun.csv"), """
+                account_id,amount,currency,routing_number,account_number,holder_name
+                00629,1.00,USD,011000015,000123456789,Zoë Example
+                """);
+        CompletableFuture<CommandRun> rerun = CompletableFuture.supplyAsync(
+                () -> runCommand("pay", path.toString(), "--pay-run=rerun", "--add-rows"));
+        for (String accountId : createKeys("6%02d", 30)) {
+            Thread.sleep(250);
+            client.openSession()
+                    .submitPayout(new PayoutRequest(
+                            "rerun:" + accountId, accountId, 100, "USD", DESTINATION, null, null, null, "rerun"));
+        }
+        assertThat(rerun.get().expectExit(5).errorOutput()).contains("what the key rerun:629 has paid");
+    }
+
+    private void raceRerunsOfTwoKilledFiles() throws Exception {
+        List<String> formats = List.of("005%1$02d", "5%1$02d");
+        PayRunClient run = client.openSession().openPayRun("killed");
+        formats.forEach(format -> run.registerKeys(createKeys("killed:" + format, 20), true));
+        Tasks.Task<String, Integer> payFile = format -> {
+            Path path = Files.writeString(
+                    Files.createTempFile(directory, "payroll", ".csv"),
+                    "account_id,amount,currency,routing_number,account_number,holder_name\n"
+                            + String.join("", createKeys(format + ",9.50,USD,011000015,555%1$d,Late\n", 20)));
+            return runCommand("pay", path.toString(), "--pay-run=killed", "--add-rows")
+                    .exitCode();
+        };
+        assertThat(Tasks.runAll(formats, 2, payFile)).containsExactlyInAnyOrder(0, 5);
+        assertThat(run.getSummary().payoutCount()).isEqualTo(20);
     }
 
     private void resumeInterruptedRegistration() {

@@ -22,6 +22,7 @@ public final class ClientOptions {
     int retryBudgetCapacity = 1_000;
     double retriesPerSecond = 100;
     int batchSize = 1_000;
+    boolean enforcesProxyDelay;
 
     /**
      * Creates the default options.
@@ -58,6 +59,15 @@ public final class ClientOptions {
     public ClientOptions setRetryTimeout(Duration retryTimeout) {
         checkArgument(!retryTimeout.isNegative(), "retryTimeout must be >= 0, was " + retryTimeout);
         this.retryTimeout = retryTimeout;
+        return this;
+    }
+
+    /**
+     * Applies a proxy's {@code Retry-After} to new requests too, for a caller that makes its own retries. While every URL is delayed,
+     * an attempt then fails unsent. It is off by default, so that one reply cannot block an urgent request, such as a pause.
+     */
+    public ClientOptions setEnforcesProxyDelay(boolean enforcesProxyDelay) {
+        this.enforcesProxyDelay = enforcesProxyDelay;
         return this;
     }
 

@@ -67,6 +67,11 @@ final class ManifestRegistration {
         return registerKeys(true);
     }
 
+    /** The key set counts one key, because an empty one is a reservation that other files wait for. */
+    boolean incrementVersion(long expectedVersion) {
+        return addKeySet(expectedVersion, UUID.randomUUID().toString(), 1);
+    }
+
     ManifestResult registerKeys(boolean addKeys) {
         try {
             return executor.retryUntilPresent(

@@ -40,6 +40,17 @@ public final class PayRunClient {
         return new ManifestRegistration(executor, tokens, path, keys).addKeys(expectedVersion);
     }
 
+    /**
+     * Makes a concurrent {@link #addKeys} compare its rows again, for a caller that is about to submit keys that the run already has.
+     * Returns false if another file has changed the manifest since {@code expectedVersion}, which must be positive.
+     */
+    public boolean incrementManifestVersion(long expectedVersion) {
+        if (expectedVersion < 1) {
+            throw new IllegalArgumentException("expectedVersion must be >= 1, was " + expectedVersion);
+        }
+        return new ManifestRegistration(executor, tokens, path, List.of()).incrementVersion(expectedVersion);
+    }
+
     /** Returns the state of the run's manifest. */
     public ManifestStatus getManifestStatus() {
         ManifestRegistration.Manifest manifest = executor.execute(

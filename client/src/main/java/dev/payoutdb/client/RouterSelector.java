@@ -113,6 +113,11 @@ final class RouterSelector {
                 .orElseThrow());
     }
 
+    /** Returns the rest of the delay of the URL at {@code index}. */
+    synchronized Duration getDelay(int index) {
+        return Duration.ofNanos(routers.get(index).getDelayNanos(nanoClock.getAsLong()));
+    }
+
     synchronized void recordMissingAnswer(int index) {
         routers.get(index).unansweredAtNanos = nanoClock.getAsLong();
     }

@@ -54,6 +54,7 @@ final class Transport implements AutoCloseable {
     private final List<String> baseUrls;
     private final String authorization;
     private final Duration requestTimeout;
+    private final boolean enforcesProxyDelay;
     private final HttpClient httpClient;
     private final ServerKind serverKind;
     private final ReplyReader.BodyFilter bodyFilter;
@@ -85,6 +86,7 @@ final class Transport implements AutoCloseable {
         selector = new RouterSelector(baseUrls.size(), System::nanoTime);
         authorization = "Bearer " + options.token;
         requestTimeout = options.requestTimeout;
+        enforcesProxyDelay = options.enforcesProxyDelay;
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(options.connectTimeout);
         if (options.caFile != null) {
@@ -168,6 +170,12 @@ final class Transport implements AutoCloseable {
         }
         boolean isRead = request.kind() == ApiRequest.Kind.READ;
         int index = selector.selectRouter(isRead);
+        Duration delay = enforcesProxyDelay ? selector.getDelay(index) : Duration.ZERO;
+        if (!delay.isZero()) {
+            String detail = "The Retry-After of %s ends in %d ms".formatted(baseUrls.get(index), delay.toMillis());
+            return new Reply<>(
+                    null, new Problem(0, "connection_failed", detail, Outcome.NOT_COMMITTED, null, null), delay);
+        }
         probeOtherRouters(index);
         long startNanos = System.nanoTime();
         String baseUrl = baseUrls.get(index);

@@ -1,6 +1,7 @@
 package dev.payoutdb.cli.pay;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
@@ -10,6 +11,7 @@ import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,8 +32,24 @@ final class AddedKeys {
 
     private AddedKeys() {}
 
-    /** Waits while another file's rows are being submitted, because only stored rows can be compared. Returns the manifest's version. */
-    static long awaitOtherFiles(PayRunClient payRun) throws InterruptedException {
+    /** Counts the rows that have no payout, and are no replacement. It throws if one of their shards does not answer. */
+    static long countUnsentRows(PayoutdbClient client, Payroll payroll) {
+        Iterator<String> keys = payroll.streamRows()
+                .filter(row -> row.request().replaces() == null)
+                .map(row -> row.request().idempotencyKey())
+                .iterator();
+        return Streams.stream(Iterators.partition(keys, LOOKUP_BATCH_SIZE))
+                .mapToLong(batch ->
+                        batch.size() - PayoutLookup.findPayouts(client, batch).size())
+                .sum();
+    }
+
+    /**
+     * Waits while another file's rows are being submitted, because only stored rows can be compared. Returns the manifest's version.
+     *
+     * @param ownMissingCount how many of the run's keys without a payout are this file's
+     */
+    static long awaitOtherFiles(PayRunClient payRun, long ownMissingCount) throws InterruptedException {
         List<Long> lastCounts = List.of();
         long lastProgressAtNanos = 0;
         while (true) {
@@ -45,7 +63,7 @@ final class AddedKeys {
                 lastCounts = counts;
                 lastProgressAtNanos = System.nanoTime();
             }
-            if ((run.missingCount() == 0 && !manifest.isReserved())
+            if ((run.missingCount() <= ownMissingCount && !manifest.isReserved())
                     || System.nanoTime() - lastProgressAtNanos >= IDLE_TIMEOUT.toNanos()) {
                 return manifest.version();
             }

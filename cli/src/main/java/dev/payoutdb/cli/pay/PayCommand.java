@@ -123,11 +123,20 @@ public final class PayCommand extends ClientCommand {
                 "--report must not be FILE");
         ClientOptions clientOptions = isDryRun
                 ? null
-                : createClientOptions(LocalClusterAccess::clientToken).setBatchSize(batchSize);
+                : createClientOptions(LocalClusterAccess::clientToken)
+                        .setBatchSize(batchSize)
+                        .setEnforcesProxyDelay(true);
         try (PendingFile report = reportPath == null ? null : new PendingFile(reportPath);
-                Payroll payroll = new Payroll()) {
+                Payroll payroll = new Payroll();
+                PayoutdbClient client = clientOptions == null
+                        ? null
+                        : new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO))) {
             int exitCode = runPayroll(
-                    payroll, new RowProblems(report == null ? null : report.getOutput()), clientOptions, getTerminal());
+                    payroll,
+                    new RowProblems(report == null ? null : report.getOutput()),
+                    client,
+                    clientOptions,
+                    getTerminal());
             if (report != null) {
                 report.commit();
             }
@@ -135,8 +144,13 @@ public final class PayCommand extends ClientCommand {
         }
     }
 
+    /** {@code client} makes no retries. The checks and the submissions share it, so that both know a proxy's {@code Retry-After}. */
     private int runPayroll(
-            Payroll payroll, RowProblems problems, @Nullable ClientOptions clientOptions, Terminal terminal)
+            Payroll payroll,
+            RowProblems problems,
+            @Nullable PayoutdbClient client,
+            @Nullable ClientOptions clientOptions,
+            Terminal terminal)
             throws IOException, InterruptedException {
         try (Progress progress = terminal.startProgress("Validating", 0)) {
             payroll.readFile(path, options, problems, progress);
@@ -146,16 +160,13 @@ public final class PayCommand extends ClientCommand {
         }
         ReceiptLogWait receiptLogWait =
                 new ReceiptLogWait(terminal, hasRetryTimeoutOption() ? Duration.ZERO : ReceiptLogWait.DEFAULT_TIMEOUT);
-        try (PayoutdbClient client =
-                clientOptions == null ? null : new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO))) {
-            if (client != null && options.payRun != null && problems.getCount() == 0) {
-                receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::getManifestStatus);
-            }
-            payroll.getEarlierPayments().checkFile(client, payroll, problems);
+        if (client != null && options.payRun != null && problems.getCount() == 0) {
+            receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::getManifestStatus);
         }
+        payroll.getEarlierPayments().checkFile(client, payroll, problems);
         if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
-            try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()))) {
-                registerKeys(client, options.payRun, payroll, problems);
+            try (PayoutdbClient retryingClient = new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()))) {
+                registerKeys(retryingClient, options.payRun, payroll, problems);
             }
         }
         if (problems.getCount() > 0) {
@@ -164,7 +175,7 @@ public final class PayCommand extends ClientCommand {
                     .formatted(Text.formatCount(problems.getCount()), Text.formatCount(payroll.getRowCount())));
             return ExitCodes.INVALID_INPUT;
         }
-        if (clientOptions == null) {
+        if (client == null || clientOptions == null) {
             payroll.rewindRows();
             createReport(payroll, problems)
                     .print(Map.of("valid", payroll.getTotals()), payroll.readRows(PREVIEW_ROW_COUNT));
@@ -172,7 +183,7 @@ public final class PayCommand extends ClientCommand {
             return ExitCodes.OK;
         }
         try (RowResults results = new RowResults(problems)) {
-            return sendPayroll(payroll, problems, results, clientOptions, receiptLogWait, terminal);
+            return sendPayroll(payroll, problems, results, client, clientOptions, receiptLogWait, terminal);
         }
     }
 
@@ -180,14 +191,14 @@ public final class PayCommand extends ClientCommand {
             Payroll payroll,
             RowProblems problems,
             RowResults results,
+            PayoutdbClient client,
             ClientOptions clientOptions,
             ReceiptLogWait receiptLogWait,
             Terminal terminal)
             throws IOException, InterruptedException {
         payroll.rewindRows();
         Problem stopCause;
-        try (PayoutdbClient client = new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO));
-                Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
+        try (Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
             stopCause = new PayrollSender(
                             rows -> submitRows(client, payroll.getEarlierPayments(), rows),
                             results,
@@ -280,7 +291,7 @@ public final class PayCommand extends ClientCommand {
         if (result.accepted()) {
             // A later file may have paid a row that this file registered and has not sent yet.
             if (payRun.getManifestStatus().version() > 1) {
-                compareWithRun(client, payRunId, payroll, problems);
+                resumeFile(client, payRunId, payroll, problems);
             }
             return;
         }
@@ -309,10 +320,27 @@ public final class PayCommand extends ClientCommand {
             throws IOException, InterruptedException {
         PayRunClient payRun = client.openSession().openPayRun(payRunId);
         while (true) {
-            long version = AddedKeys.awaitOtherFiles(payRun);
+            long version = AddedKeys.awaitOtherFiles(payRun, 0);
             compareWithRun(client, payRunId, payroll, problems);
             Iterable<String> keys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
             if (problems.getCount() > 0 || payRun.addKeys(keys, version).accepted()) {
+                return;
+            }
+        }
+    }
+
+    /** As {@link #addKeys}, for a file whose keys the run already has. */
+    private static void resumeFile(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
+            throws IOException, InterruptedException {
+        PayRunClient payRun = client.openSession().openPayRun(payRunId);
+        while (true) {
+            long unsentCount = AddedKeys.countUnsentRows(client, payroll);
+            if (unsentCount == 0) {
+                return;
+            }
+            long version = AddedKeys.awaitOtherFiles(payRun, unsentCount);
+            compareWithRun(client, payRunId, payroll, problems);
+            if (problems.getCount() > 0 || payRun.incrementManifestVersion(version)) {
                 return;
             }
         }

@@ -1,0 +1,47 @@
+package dev.payoutdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PayRetryAfterTest {
+    @Test
+    void sendsNothingBeforeAProxysRetryAfter(@TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("payroll.csv"), """
+                idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
+                acme-w1,w1,1.00,USD,011000015,123,Ann
+                """);
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer proxy =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        requestCount.incrementAndGet();
+                        exchange.getRequestBody().readAllBytes();
+                        exchange.getResponseHeaders().add("Retry-After", "3600");
+                        exchange.sendResponseHeaders(429, -1);
+                    }
+                });
+        proxy.start();
+        try {
+            CommandRun run = CommandRun.run(
+                    "pay",
+                    path.toString(),
+                    "--retry-timeout=1",
+                    "--url=http://127.0.0.1:" + proxy.getAddress().getPort(),
+                    "--token-file=" + Files.writeString(directory.resolve("token"), "secret"));
+
+            assertThat(requestCount).hasValue(1);
+            assertThat(run.expectExit(6).errorOutput()).contains("Retry-After");
+        } finally {
+            proxy.stop(0);
+        }
+    }
+}
