@@ -10,6 +10,7 @@
 
 **Rejected.** Letting any amount in the sample reveal the run. That misses a file whose first 1,000 accounts were not in the run, which paid twice as well.
 
-**Cost.** Every new row reads its account's newest keys, and up to 6 payouts.
+**Cost.** Every new row reads its account's newest keys, and up to 6 payouts. In alternating runs on two shards, at a load average near 70, 50,000 derived keys with six or more earlier payouts each
+took 7.9 and 11.1 s, against 4.2 and 5.5 s before. The six runs that built those histories, also without the fix, took 6 to 24 s.
 
 **Test.** `CorrectedFileIT`, in `checkRowAfterChangedAmounts` and `checkRowAfterUnrelatedRows`.
