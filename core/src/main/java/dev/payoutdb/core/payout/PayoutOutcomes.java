@@ -62,7 +62,9 @@ public final class PayoutOutcomes {
     }
 
     private static boolean isClosedOnRequest(StoredPayoutOrBuilder payout) {
-        return payout.hasCancelledBy() || payout.hasWrittenOffBy() || isCancelledWithheldKey(payout);
+        return (payout.hasCancelledBy() && !payout.getCancellationSuperseded())
+                || payout.hasWrittenOffBy()
+                || isCancelledWithheldKey(payout);
     }
 
     /** An operator cancels a withheld key because a later payout of its chain has reached the bank. */

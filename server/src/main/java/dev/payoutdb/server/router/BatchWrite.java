@@ -208,13 +208,17 @@ final class BatchWrite {
                     finishWrite(write, new Result.Failure<>(write.creationRefusal));
                 }
             }
-            case INVALID_REPLACEMENT ->
+            case INVALID_REPLACEMENT -> {
+                LogPoint applied = result.getApplied();
+                replyToken = replyToken.advance(
+                        write.accountShard, applied.getEpoch(), applied.getPosition(), result.getOriginFingerprint());
                 rejectWrite(
                         write,
                         RouterError.create(
                                 ErrorCode.INVALID_REQUEST,
                                 "replaces does not name a replaceable payout. " + result.getMessage(),
                                 "replaces"));
+            }
             case TOKEN_LOST ->
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));

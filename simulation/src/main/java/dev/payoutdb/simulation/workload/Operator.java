@@ -113,6 +113,13 @@ public final class Operator {
         sendAction(shard, OperatorAction.newBuilder().setCancelIdempotencyKey(idempotencyKey));
     }
 
+    public void requestAction(int shard, OperatorAction.Builder action, Consumer<Result<AdminReply>> onResult) {
+        sendToPrimary(
+                shard,
+                AdminRequest.newBuilder().setAct(OperatorActionList.newBuilder().addActions(action)),
+                onResult);
+    }
+
     public void listActions(int shard, Consumer<Result<AdminReply>> onResult) {
         sendToPrimary(
                 shard,

@@ -2,10 +2,15 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.runtime.Site;
@@ -48,6 +53,39 @@ class LostOrdersTest extends ForcedScenario {
         awaitReceipts(List.of(otherKey));
         cancellations.verifyFinalRow(awaitState(cancelled.getIdempotencyKey(), PayoutState.CANCELLED));
         assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostOrders())
+                .isFalse();
+    }
+
+    @SeededTest
+    void answersNoActionFromAnIncompleteHistory(long seed) {
+        start(seed);
+        PayoutRequest original = writeUnsentPayout();
+        cancelPayout(original);
+        cluster.runFor(1_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        setBankConnected(true);
+        String replacementKey = write(
+                createSession(),
+                clients.createRequest(original.getAccountId()).toBuilder()
+                        .setReplaces(original.getIdempotencyKey())
+                        .build());
+        awaitReceipts(List.of(replacementKey));
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(3_000);
+
+        for (OperatorAction.Builder action : List.of(
+                OperatorAction.newBuilder().setWriteOffIdempotencyKey(original.getIdempotencyKey()),
+                OperatorAction.newBuilder()
+                        .setSettleConflict(ConflictSettlement.newBuilder().setIdempotencyKey(replacementKey)))) {
+            action.setAttribution(Attribution.newBuilder().setActor("operator").setReason("cheque"));
+            Result<AdminReply> result = awaitResult(onResult -> operator.requestAction(0, action, onResult));
+
+            assertThat(result.toString()).contains("cannot tell yet which payouts were sent");
+        }
+
+        confirmAndSignOff();
+        assertThat(awaitState(replacementKey, PayoutState.PAID).hasWrittenOffBy())
                 .isFalse();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -14,6 +15,7 @@ import dev.payoutdb.server.router.PayoutPage;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Response;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.NetworkNoise;
@@ -40,6 +42,29 @@ class ReadConsistencyTest extends Scenario {
                 onResponse -> session.listAccountPayouts(request.getAccountId(), 10, ZERO_BUDGET, onResponse));
         assertThat(Results.findValue(listing.result()).orElseThrow().payouts()).hasSize(1);
         assertThat(tryRead(session, request.getIdempotencyKey(), HOUR_BUDGET)).isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
+    void readsTheStateThatARefusedReplacementHasShown(long seed) {
+        start(seed);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        Session session = createSession();
+        PayoutRequest original = createRequest();
+        String key = write(session, original);
+        cluster.runFor(1_000);
+        stallReplication();
+        setBankConnected(true);
+        StoredPayout paid = awaitState(key, PayoutState.PAID);
+
+        List<Result<WrittenPayout>> results = awaitResult(onResults -> session.writePayouts(
+                List.of(clients.createRequest(original.getAccountId()).toBuilder()
+                        .setReplaces(key)
+                        .build()),
+                onResults));
+
+        assertThat(results.getFirst()).isInstanceOf(Result.Failure.class);
+        assertThat(session.getToken().getPoints(0).getLast().getPosition()).isGreaterThanOrEqualTo(paid.getVersion());
     }
 
     @SeededTest

@@ -108,10 +108,12 @@ final class PayoutActions {
     /** Returns the refusal of every cancellation while the log may lack a batch that was sent. */
     static Optional<AdminResult.Builder> findCancellationRefusal(ShardState state) {
         return state.findIncompleteHistoryCause()
-                .map(cause -> AdminResults.create(
-                        Code.NOT_PRIMARY,
-                        "The shard cannot tell yet which payouts were sent. " + cause
-                                + " To cancel before it sends again, pause the outbox."));
+                .map(cause ->
+                        createIncompleteHistoryRefusal(cause + " To cancel before it sends again, pause the outbox."));
+    }
+
+    private static AdminResult.Builder createIncompleteHistoryRefusal(String cause) {
+        return AdminResults.create(Code.NOT_PRIMARY, "The shard cannot tell yet which payouts were sent. " + cause);
     }
 
     private AdminResult.Builder describeCancellation(StoredPayout payout) {
@@ -166,6 +168,12 @@ final class PayoutActions {
             String idempotencyKey,
             Predicate<StoredPayout> isNeeded,
             Function<StoredPayout, AdminResult.Builder> describeResult) {
+        // A write-off states that no replacement is paid, which an unsettled contradiction may still disprove.
+        Optional<String> cause = state.findIncompleteHistoryCause()
+                .filter(_ -> action.hasWriteOffIdempotencyKey() || !state.isHistoryComplete());
+        if (cause.isPresent()) {
+            return () -> createIncompleteHistoryRefusal(cause.get());
+        }
         StoredPayout before = state.findPayout(idempotencyKey);
         if (before == null) {
             return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");

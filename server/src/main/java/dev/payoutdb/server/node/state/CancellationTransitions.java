@@ -8,12 +8,15 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.List;
 
 /**
  * Applies the records that withdraw payouts. Whether a payout is still unsent is decided here, in log order, so either
  * its cancellation or its batch takes effect.
  */
 final class CancellationTransitions {
+    private static final int SCAN_LIMIT = 1_000;
+
     private final ShardState state;
     private final PayoutUpdater updater;
 
@@ -30,6 +33,24 @@ final class CancellationTransitions {
         } else if (state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy()) {
             // A replacement that was stopped automatically would be owed again after a return of its original.
             updater.update(payout, stamp, row -> row.setCancelledBy(requester).setCancelledByKey(true));
+        }
+    }
+
+    /** Derives {@code cancelled_by_key} for the rules before version 4, whose sweeps copied the pay run's attribution. */
+    void markCancellationsByKey(RecordStamp stamp) {
+        HistoryIndexes indexes = state.tables.historyIndexes;
+        for (List<IndexEntry> entries = indexes.scanState(PayoutState.CANCELLED, 0, SCAN_LIMIT);
+                !entries.isEmpty();
+                entries = indexes.scanState(
+                        PayoutState.CANCELLED, entries.getLast().position(), SCAN_LIMIT)) {
+            for (IndexEntry entry : entries) {
+                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
+                if (payout.hasCancelledBy()
+                        && !payout.getCancelledBy()
+                                .equals(state.tables.payRuns.findCancellation(payout.getEvidence()))) {
+                    updater.updateWithoutVersion(payout, stamp, row -> row.setCancelledByKey(true));
+                }
+            }
         }
     }
 

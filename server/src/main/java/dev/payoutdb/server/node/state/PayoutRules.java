@@ -40,6 +40,7 @@ public final class PayoutRules {
         return payout.getState() == PayoutState.CANCELLED
                 && payout.hasResolvedBy()
                 && !payout.getResolvedAgain()
+                && !payout.getCancellationSuperseded()
                 && payout.getConflictingReceiptsCount() == 0
                 && PayoutOutcomes.needsReplacement(payout)
                 && !PayoutOutcomes.isDisputed(payout);

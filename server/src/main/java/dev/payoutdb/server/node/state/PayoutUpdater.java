@@ -56,6 +56,9 @@ final class PayoutUpdater {
         PayoutSummary before = PayoutSummary.create(payout);
         boolean wasOwed = before.isOwed() && (state.usesRulesOfVersion4() || !PayoutOutcomes.isDisputed(payout));
         change.accept(payout);
+        if (before.isStopped() && state.usesRulesOfVersion4()) {
+            supersedeCancellationIfPaid(payout);
+        }
         setVersion(payout, stamp);
         // A failover changes no payout's result, and must not pay for an entry for each payout of its gap.
         if (before.gapStatus() == payout.getGapStatus() && before.ledgerCount() == payout.getLedgersCount()) {
@@ -79,6 +82,13 @@ final class PayoutUpdater {
         // An unresolved entry is about to change again, even if it has its receipt.
         if (!payout.getReceiptId().isEmpty() && !payout.getBody().isEmpty() && payout.getLedgersCount() == 0) {
             finishedPayouts.add(evidence);
+        }
+    }
+
+    /** A stopped wage that turns out too late is left out of the corrected file, so it is owed again if it fails. */
+    private static void supersedeCancellationIfPaid(StoredPayout.Builder payout) {
+        if (payout.getReplacesPaidPayout() || PayoutOutcomes.mayBePaid(payout)) {
+            payout.setCancellationSuperseded(true).clearWrittenOffBy().clearWrittenOffWithPayRun();
         }
     }
 

@@ -88,7 +88,7 @@ final class RecordApplier {
                 case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
                 case LEDGER_UPDATE -> {
                     // Every epoch has such a record before its first batch.
-                    returnRepair.repairAllOnce(stamp);
+                    repairEarlierRowsOnce(stamp);
                     ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
                 }
                 case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);
@@ -151,6 +151,15 @@ final class RecordApplier {
         }
         updater.insert(payout, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
+    }
+
+    /** Corrects the rows of the rules before version 4, once in a shard's history. */
+    private void repairEarlierRowsOnce(RecordStamp stamp) {
+        if (state.usesRulesOfVersion4() && !state.tables.header.getReturnsRepaired()) {
+            state.tables.header.setReturnsRepaired(true);
+            cancellations.markCancellationsByKey(stamp);
+            returnRepair.repairAll(stamp);
+        }
     }
 
     private void applyOperatorAction(OperatorAction action, RecordStamp stamp) {

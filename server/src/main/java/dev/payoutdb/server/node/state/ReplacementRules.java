@@ -73,17 +73,19 @@ public final class ReplacementRules {
         return Optional.empty();
     }
 
-    /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. Release 0.4.0 left some returned payouts paid, with a conflicting receipt. */
+    /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. Release 0.4.0 left some returned payouts paid, with a conflicting receipt or without a trace. */
     private static boolean mayBeRepaidWithoutLink(ShardState state, StoredPayoutOrBuilder payout) {
         boolean isOfFormatVersion1 = state.ledgers.isOfFormatVersion1(payout);
-        if (!isOfFormatVersion1 && !(payout.getConflictingReceiptsCount() > 0 && isOfEarlierRules(state, payout))) {
+        boolean mayHaveStayedPaid = payout.getConflictingReceiptsCount() > 0
+                || payout.getBankReturn().getRecordedAfterUpgrade();
+        if (!isOfFormatVersion1 && !(mayHaveStayedPaid && isOfEarlierRules(state, payout))) {
             return false;
         }
         String key = requireNonNull(state.findAccount(payout.getEvidence().getAccountId()))
                 .getNewestKey();
         while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
             StoredPayoutOrBuilder later = state.getPayoutView(key);
-            if (((isOfFormatVersion1 && payout.getConflictingReceiptsCount() == 0)
+            if (((isOfFormatVersion1 && !mayHaveStayedPaid)
                             ? state.ledgers.isOfFormatVersion1(later)
                             : isOfEarlierRules(state, later))
                     && later.getEvidence().getReplaces().isEmpty()) {
@@ -94,7 +96,7 @@ public final class ReplacementRules {
         return false;
     }
 
-    private static boolean isOfEarlierRules(ShardState state, StoredPayoutOrBuilder payout) {
+    static boolean isOfEarlierRules(ShardState state, StoredPayoutOrBuilder payout) {
         return PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()));
     }
 }

@@ -239,7 +239,9 @@ final class ResultTransitions {
                             .setBankReturn(StoredReturn.newBuilder()
                                     .setReceiptId(returned.getReceiptId())
                                     .setCode(returned.getCode())
-                                    .setRecordedAtMs(stamp.timestampMs())));
+                                    .setRecordedAtMs(stamp.timestampMs())
+                                    .setRecordedAfterUpgrade(state.usesRulesOfVersion4()
+                                            && ReplacementRules.isOfEarlierRules(state, row))));
         }
     }
 

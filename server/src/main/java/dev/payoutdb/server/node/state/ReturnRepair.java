@@ -24,13 +24,9 @@ final class ReturnRepair {
         this.results = results;
     }
 
-    /** Repairs every payout that is owed, in conflict or without its receipt, once in a shard's history. */
-    void repairAllOnce(RecordStamp stamp) {
+    /** Repairs every payout that is owed, in conflict or without its receipt. */
+    void repairAll(RecordStamp stamp) {
         StateTables tables = state.tables;
-        if (!state.usesRulesOfVersion4() || tables.header.getReturnsRepaired()) {
-            return;
-        }
-        tables.header.setReturnsRepaired(true);
         for (KeyIndex index : List.of(tables.failed, tables.conflicts, tables.pending, tables.awaitingReceipt)) {
             for (List<IndexEntry> entries = index.scan(0, SCAN_LIMIT);
                     !entries.isEmpty();

@@ -142,8 +142,13 @@ public final class WriteHandler {
         long endPosition = commitLog.getEndPosition();
         Runnable answer = () -> {
             WriteReply.Builder reply = WriteReply.newBuilder().setStatus(WriteStatus.COMMITTED);
-            results.forEach(result ->
-                    reply.addResults(result.get().toBuilder().setOriginFingerprint(state.getOriginFingerprint())));
+            for (Supplier<WriteResult> getResult : results) {
+                WriteResult.Builder result = getResult.get().toBuilder();
+                if (result.getOutcome() == Outcome.INVALID_REPLACEMENT) {
+                    result.setApplied(state.getApplied());
+                }
+                reply.addResults(result.setOriginFingerprint(state.getOriginFingerprint()));
+            }
             completeRequest(
                     requestNumber, endPosition, Protos.createReply(request).setWriteReply(reply));
         };

@@ -9,6 +9,7 @@ import static dev.payoutdb.server.node.state.TestRecords.setRulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
@@ -16,9 +17,12 @@ import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.History;
+import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -176,6 +180,114 @@ class ReplacementRulesTest {
                 .contains("0.3.0");
         assertThat(findRefusal("repaid", "corrected")).isEmpty();
         assertThat(findRefusal("last", Reissues.deriveKey("last"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesAReissueAfterAReturnThatRelease040MayHaveDropped(boolean isRecordedAfterUpgrade) {
+        startEpoch(3);
+        List.of("returned", "repayment").forEach(key -> {
+            applyPayout(state, key, "");
+            applyReceipt(state, key, false);
+        });
+        if (!isRecordedAfterUpgrade) {
+            applyReturn("returned");
+        }
+        startEpoch(4);
+        List.of("returned", "repayment").forEach(this::applyReturn);
+
+        assertThat(findRefusal("returned", Reissues.deriveKey("returned")).isPresent())
+                .isEqualTo(isRecordedAfterUpgrade);
+        assertThat(findRefusal("repayment", Reissues.deriveKey("repayment"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recognizesACancellationByKeyOfRelease040(boolean isCancelledByKey) {
+        setRulesVersion(state, 3);
+        applyReissueInRun();
+        if (isCancelledByKey) {
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setOperatorAction(OperatorAction.newBuilder()
+                                    .setAttribution(Attribution.newBuilder().setReason("fraud"))
+                                    .setCancelIdempotencyKey(REISSUE_KEY)));
+        }
+        cancelRun(REISSUE_KEY);
+
+        startEpoch(4);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setLedgerUpdate(LedgerUpdate.newBuilder()
+                                .setStep(LedgerUpdate.Step.PROMOTED)
+                                .setLedgerEpoch(state.getApplied().getEpoch())));
+
+        assertThat(CancellationGroup.classify(state.getPayout(REISSUE_KEY)))
+                .isEqualTo(isCancelledByKey ? CancellationGroup.CANCELLED_EARLIER : CancellationGroup.STOPPED);
+        assertThat(state.getPayRuns().findPayRun("run").getCancelledEarlierCount())
+                .isEqualTo(isCancelledByKey ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void owesAStoppedWageThatWasPaidLateAndThenReturned(boolean isReissued) {
+        String lastKey = isReissued ? REISSUE_KEY : "original";
+        if (isReissued) {
+            applyReissueInRun();
+        }
+        cancelRun(lastKey);
+        assertThat(CancellationGroup.classify(state.getPayout(lastKey))).isEqualTo(CancellationGroup.STOPPED);
+
+        applyReceipt(state, "original", false);
+        assertThat(state.getOwedTotals()).isEmpty();
+        applyReturn("original");
+        cancelRun(lastKey);
+
+        assertThat(state.getPayout(lastKey)).matches(PayoutOutcomes::isOwed);
+        assertThat(findRefusal(lastKey, Reissues.deriveKey(lastKey))).isPresent();
+        assertThat(findRefusal(lastKey, "corrected")).isEmpty();
+        applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(lastKey));
+        assertThat(CancellationGroup.classify(state.getPayout(lastKey))).isEqualTo(CancellationGroup.TOO_LATE);
+        assertThat(state.getOwedTotals()).isEmpty();
+    }
+
+    private void startEpoch(int rulesVersion) {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setEpochStart(EpochStart.newBuilder()
+                                .setReplayPosition(state.getApplied().getPosition())
+                                .setRulesVersion(rulesVersion)
+                                .setHistory(History.newBuilder().setId(7))));
+        setRulesVersion(state, rulesVersion);
+    }
+
+    private void applyReturn(String key) {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayoutReturn(PayoutReturn.newBuilder()
+                                .setIdempotencyKey(key)
+                                .setReceiptId("return")
+                                .setReturnedReceiptId("receipt")));
+    }
+
+    private void applyReissueInRun() {
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(state.getPayout("original").getEvidence().toBuilder()
+                                .setIdempotencyKey(REISSUE_KEY)
+                                .setReplaces("original")));
+    }
+
+    private void cancelRun(String sweptKey) {
+        applyAction(OperatorAction.newBuilder().setCancelPayRunId("run"));
+        applyRecord(
+                state,
+                LogRecord.newBuilder().setPayRunSweep(PayRunSweep.newBuilder().addIdempotencyKeys(sweptKey)));
     }
 
     private void convertFromVersion3() {

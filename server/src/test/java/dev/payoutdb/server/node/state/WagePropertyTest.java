@@ -88,6 +88,7 @@ class WagePropertyTest {
             Wage wage = new Wage(seed);
             for (int step = 0; step < STEP_COUNT; step++) {
                 wage.runStep();
+                wage.readExport();
                 assertThat(wage.countPayments()).as("seed=%d", seed).isLessThanOrEqualTo(1);
             }
             wage.verifyFinalState();
@@ -147,6 +148,7 @@ class WagePropertyTest {
         private final List<Runnable> delayedSteps = new ArrayList<>();
         private boolean isReissueInFlight;
         private boolean wasTooLate;
+        private boolean wasExportedAsTooLate;
         private boolean isPaidByCheque;
         private boolean isPaidByCorrectedRun;
         private boolean isCancelledOnRequest;
@@ -314,6 +316,26 @@ class WagePropertyTest {
             }
         }
 
+        /** An export shows a cancelled run's groups at any time, and a corrected file may follow it. */
+        void readExport() {
+            if (getPayRun().hasCancelledBy() && !isReissueInFlight) {
+                CancellationGroup group = CancellationGroup.classify(state.getPayout(keys.getLast()));
+                assertThat(wasExportedAsTooLate && group == CancellationGroup.STOPPED)
+                        .as("seed=%d", seed)
+                        .isFalse();
+                wasExportedAsTooLate |= group == CancellationGroup.TOO_LATE;
+            }
+        }
+
+        /** The shard cannot know whether the corrected file preceded a late conflict, so an operator has to say. */
+        private void reviewConflictAfterCorrectedRun() {
+            if (isPaidByCorrectedRun
+                    && keys.stream().anyMatch(key -> state.getPayout(key).getConflictingReceiptsCount() > 0)
+                    && keys.stream().anyMatch(key -> state.getPayout(key).getCancellationSuperseded())) {
+                applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(keys.getLast()));
+            }
+        }
+
         private void applyAction(OperatorAction.Builder action) {
             applyRecord(state, LogRecord.newBuilder().setOperatorAction(action.setAttribution(OPERATOR)));
         }
@@ -339,6 +361,7 @@ class WagePropertyTest {
             while (!delayedSteps.isEmpty()) {
                 runDelayedStep();
             }
+            reviewConflictAfterCorrectedRun();
             StoredPayout last = state.getPayout(keys.getLast());
             boolean isStoppedWithPayRun = last.hasCancelledBy() && getPayRun().hasCancelledBy();
             long expectedOwedCount = countPayments() == 1 || isCancelledOnRequest || isStoppedWithPayRun ? 0 : 1;

@@ -1,0 +1,14 @@
+# During a restore, a paid wage could be written off
+
+**Found by** a model, testing restores with a lagging bank.
+
+**How it showed.** A declined payout was reissued and paid after the backup. Before the restore had read the bank's log, `write-off` accepted it as paid by cheque, and nothing reported the two payments.
+A resolution of the paid replacement got 404.
+
+**Cause.** Of the actions on a payout, only the cancellation asked whether the history was complete.
+
+**Fix.** `PayoutActions.beginAction` asks for all of them. A write-off waits as long as a cancellation. Resolutions and settlements wait only for the bank's log, so they stay possible while a contradiction is open.
+
+**Cost.** These actions wait for the lag bound after a power cut too.
+
+**Test.** `LostOrdersTest.answersNoActionFromAnIncompleteHistory`.
