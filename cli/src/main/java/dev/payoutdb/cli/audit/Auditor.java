@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -136,11 +137,12 @@ final class Auditor {
         }
     }
 
-    /** Reads the older side of each unsettled key again, at least once. */
+    /** Reads the older side of each unsettled key again, at least once. After the deadline, only keys whose payout has just changed go on. */
     private void settleKeys(Map<String, KeyRecords> keys, long deadlineNanos) throws InterruptedException {
         List<KeyRecords> unsettledKeys = selectUnsettled(keys.values());
         while (!unsettledKeys.isEmpty()) {
-            boolean isLastRound = System.nanoTime() - deadlineNanos >= 0;
+            boolean isPastDeadline = System.nanoTime() - deadlineNanos >= 0;
+            Set<String> changedKeys = new HashSet<>();
             lookUpReceipts(
                     keys,
                     splitKeys(
@@ -150,16 +152,21 @@ final class Auditor {
                                     || records.mayBeInFlight()));
             for (List<String> batch :
                     splitKeys(unsettledKeys, records -> records.isPayoutBehind() || records.mayBeInFlight())) {
-                sources.lookUpPayouts(batch).forEach(payout -> requireNonNull(keys.get(payout.key())).payout = payout);
+                for (AuditRecord payout : sources.lookUpPayouts(batch)) {
+                    KeyRecords records = requireNonNull(keys.get(payout.key()));
+                    if (!payout.equals(records.payout)) {
+                        changedKeys.add(payout.key());
+                    }
+                    records.payout = payout;
+                }
             }
             // A payout is committed before it is sent, so a current read that lacks it is final.
             unsettledKeys = selectUnsettled(unsettledKeys).stream()
-                    .filter(records -> records.payout != null)
+                    .filter(records -> records.payout != null && (!isPastDeadline || changedKeys.contains(records.key)))
                     .toList();
-            if (isLastRound || unsettledKeys.isEmpty()) {
-                return;
+            if (!isPastDeadline && !unsettledKeys.isEmpty()) {
+                Thread.sleep(RECHECK_INTERVAL);
             }
-            Thread.sleep(RECHECK_INTERVAL);
         }
     }
 

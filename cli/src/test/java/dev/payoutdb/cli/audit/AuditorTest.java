@@ -85,6 +85,43 @@ class AuditorTest {
     }
 
     @Test
+    void readsTheReturnOfAPayoutThatChangesInTheLastRound() throws Exception {
+        AuditRecord receipt = createReceipt("returned", 5, PayoutState.PAID);
+        sources.payouts.add(createPayout("returned", 5, PayoutState.PENDING));
+        sources.receipts.add(receipt);
+        sources.laterRecords.addAll(List.of(
+                new AuditRecord(
+                        false,
+                        "returned",
+                        "w1",
+                        5,
+                        "USD",
+                        PayoutState.DECLINED,
+                        receipt.receiptId(),
+                        false,
+                        "",
+                        true,
+                        "",
+                        false,
+                        false),
+                new AuditRecord(
+                        true,
+                        "returned",
+                        "w1",
+                        5,
+                        "USD",
+                        PayoutState.DECLINED,
+                        "return",
+                        false,
+                        "",
+                        true,
+                        "",
+                        false,
+                        false)));
+        assertThat(runAudit(Duration.ZERO).findings()).isEmpty();
+    }
+
+    @Test
     void waitsForUncertainPayoutThatSlowBankThenPays() throws Exception {
         sources.payouts.add(new AuditRecord(
                 false, "slow", "w1", 5, "USD", PayoutState.UNCERTAIN, "", false, "", false, "", true, false));
