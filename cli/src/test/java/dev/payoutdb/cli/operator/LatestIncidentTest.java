@@ -94,7 +94,7 @@ class LatestIncidentTest {
                         "new_epoch",
                         2,
                         "forced",
-                        Map.of("awaits_resume", false)),
+                        Map.of("receipts_read", false)),
                 GapLedger.class);
 
         LatestIncident latest = LatestIncident.find(List.of(restore, createLedger(0, 3, -1, true)));
