@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.core.proto.StoreFile;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
@@ -15,11 +16,12 @@ import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.StoreFiles;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +34,12 @@ public final class SnapshotServer implements StateListener {
 
     private static final int MAX_FILE_PAGE_BYTES = 2 << 20;
 
+    /** A router reads one snapshot for each backup that it serves. */
+    private static final int MAX_SESSIONS_PER_ROUTER = 4;
+
     /** One reader, from its first read until it has installed the snapshot. */
     private static final class Session {
+        final String reader;
         final long loadId;
         final long snapshotId;
         final KeyValueStore.Snapshot snapshot;
@@ -46,7 +52,8 @@ public final class SnapshotServer implements StateListener {
         boolean hasSentLastPage;
         volatile boolean closed;
 
-        Session(long loadId, long snapshotId, KeyValueStore.Snapshot snapshot, ByteString header) {
+        Session(String reader, long loadId, long snapshotId, KeyValueStore.Snapshot snapshot, ByteString header) {
+            this.reader = reader;
             this.loadId = loadId;
             this.snapshotId = snapshotId;
             this.snapshot = snapshot;
@@ -63,7 +70,7 @@ public final class SnapshotServer implements StateListener {
     private final Scope nodeScope;
     private final StoreTaskQueue storeTasks;
     private final SnapshotRetention retention;
-    private final Map<String, Session> sessions = new TreeMap<>();
+    private final List<Session> sessions = new ArrayList<>();
 
     public SnapshotServer(ShardContext context, Scope nodeScope, KeyValueStore store) {
         this.context = context;
@@ -89,7 +96,7 @@ public final class SnapshotServer implements StateListener {
         SnapshotPage.Builder page = SnapshotPage.newBuilder()
                 .setStartKey(read.getStartKey())
                 .setExpired(session.isEmpty() && !read.getKeepAlive());
-        recordContact(reader);
+        recordContact(reader, isRouter(reader) ? session : findNodeSession(reader));
         int maxPageBytes = getMaxPageBytes(context);
         storeTasks.addTask(() -> session.ifPresent(open -> fillPage(page, open, read, maxPageBytes)), () -> {
             session.ifPresent(open -> open.hasSentLastPage |= ShardState.isAfterHeaderKey(page.getEndKey()));
@@ -103,8 +110,24 @@ public final class SnapshotServer implements StateListener {
 
     /** A repeated first read may create a second snapshot, whose pages must not continue those of the first. */
     private Optional<Session> findSession(String reader, SnapshotRead read) {
-        return Optional.ofNullable(sessions.get(reader))
-                .filter(session -> read.getSnapshotId() == (isFirstRead(read) ? session.loadId : session.snapshotId));
+        return streamSessions(reader)
+                .filter(session -> read.getSnapshotId() == (isFirstRead(read) ? session.loadId : session.snapshotId))
+                .findFirst();
+    }
+
+    private Optional<Session> findNodeSession(String node) {
+        return streamSessions(node).findFirst();
+    }
+
+    private Stream<Session> streamSessions(String reader) {
+        return sessions.stream().filter(session -> session.reader.equals(reader));
+    }
+
+    private boolean isRouter(String reader) {
+        return context.getTopology()
+                .findProcess(reader)
+                .filter(process -> process.kind() == ProcessKind.ROUTER)
+                .isPresent();
     }
 
     private Optional<Session> openSession(String reader, SnapshotRead read) {
@@ -122,12 +145,14 @@ public final class SnapshotServer implements StateListener {
             }
             return Optional.empty();
         }
-        Session session =
-                new Session(read.getSnapshotId(), context.environment().createRandomId(), snapshot, header.get());
-        Session replaced = sessions.put(reader, session);
-        if (replaced != null) {
-            closeSession(replaced);
+        Session session = new Session(
+                reader, read.getSnapshotId(), context.environment().createRandomId(), snapshot, header.get());
+        if (streamSessions(reader).count() >= (isRouter(reader) ? MAX_SESSIONS_PER_ROUTER : 1)) {
+            streamSessions(reader)
+                    .min(Comparator.comparingLong(other -> other.lastContactAtMs))
+                    .ifPresent(replaced -> closeSessions(replaced::equals));
         }
+        sessions.add(session);
         retention.retainAfter(reader, session.getPosition());
         return Optional.of(session);
     }
@@ -171,17 +196,14 @@ public final class SnapshotServer implements StateListener {
         }
     }
 
-    private void recordContact(String reader) {
+    private void recordContact(String reader, Optional<Session> session) {
         retention.recordContact(reader);
-        Session session = sessions.get(reader);
-        if (session != null) {
-            session.lastContactAtMs = context.getMonotonicMs();
-        }
+        session.ifPresent(open -> open.lastContactAtMs = context.getMonotonicMs());
     }
 
     /** Keeps the log for a follower that has installed its snapshot, for as long as it is catching up. */
     public void observeFetch(String follower, Fetch fetch) {
-        Session session = sessions.get(follower);
+        Session session = findNodeSession(follower).orElse(null);
         long position = fetch.getCommitted().getPosition();
         retention.observeFetch(follower, position);
         if (session != null && session.hasSentLastPage && position >= session.getPosition()) {
@@ -209,8 +231,8 @@ public final class SnapshotServer implements StateListener {
     }
 
     private void closeSessions(Predicate<Session> filter) {
-        sessions.values().stream().filter(filter).forEach(this::closeSession);
-        sessions.values().removeIf(filter);
+        sessions.stream().filter(filter).forEach(this::closeSession);
+        sessions.removeIf(filter);
     }
 
     private void closeSession(Session session) {
