@@ -7,7 +7,6 @@ import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.core.proto.StoreFile;
-import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
@@ -123,11 +122,10 @@ public final class SnapshotServer implements StateListener {
         return sessions.stream().filter(session -> session.reader.equals(reader));
     }
 
+    /** Only nodes and routers may read snapshots, and a router's peer name is that of one of its loops. */
     private boolean isRouter(String reader) {
-        return context.getTopology()
-                .findProcess(reader)
-                .filter(process -> process.kind() == ProcessKind.ROUTER)
-                .isPresent();
+        return context.getTopology().getNodes(context.shard()).stream()
+                .noneMatch(node -> node.name().equals(reader));
     }
 
     private Optional<Session> openSession(String reader, SnapshotRead read) {
