@@ -13,8 +13,6 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.Resolution;
-import dev.payoutdb.core.proto.SnapshotPage;
-import dev.payoutdb.core.proto.SnapshotRead;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WithheldKeys;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -120,10 +118,6 @@ public final class Operator {
                 shard,
                 AdminRequest.newBuilder().setAct(OperatorActionList.newBuilder().addActions(action)),
                 onResult);
-    }
-
-    public void readSnapshot(Machine follower, SnapshotRead read, Consumer<Result<SnapshotPage>> onResult) {
-        callRouter(router -> router.readSnapshot(follower.getName(), read, TIMEOUT_MS, onResult));
     }
 
     public void listActions(int shard, Consumer<Result<AdminReply>> onResult) {

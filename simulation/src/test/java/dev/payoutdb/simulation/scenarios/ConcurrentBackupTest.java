@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.workload.Results;
 
 /** Backups through one router read their own snapshots of a follower. */
@@ -31,8 +34,10 @@ class ConcurrentBackupTest extends Scenario {
     }
 
     private SnapshotPage readPage(SnapshotRead.Builder read) {
-        return Results.<SnapshotPage>findValue(
-                        awaitResult(onResult -> operator.readSnapshot(westReplica, read.build(), onResult)))
-                .orElseThrow();
+        Machine router = cluster.getMachines(ProcessKind.ROUTER).getFirst();
+        Result<SnapshotPage> result = awaitResult(onResult -> router.getLoop()
+                .execute(() ->
+                        router.getRouter().readSnapshot(westReplica.getName(), read.build(), TIMEOUT_MS, onResult)));
+        return Results.findValue(result).orElseThrow();
     }
 }
