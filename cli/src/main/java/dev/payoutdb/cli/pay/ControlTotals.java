@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a file is whole and has only payouts, from its total rows, {@code --expect-count} and {@code --expect-total}. A file
- * without a total is refused if it looks cut off, or if a row looks like a total or has a split amount.
+ * is refused if it looks cut off, and one without a total also if a row looks like a total or has a split amount.
  */
 final class ControlTotals {
     private static final int MAX_TOTAL_ROWS = 1_000;
@@ -164,8 +164,9 @@ final class ControlTotals {
             if (options.expectedCount == null) {
                 unverifiedCurrencies.forEach(this::checkForUnlabelledTotal);
             }
-            checkLastCell(unverifiedCurrencies);
         }
+        // A total proves only that the amounts are whole.
+        checkLastCell(options.expectedTotals.isEmpty() ? unverifiedCurrencies : Set.of());
     }
 
     private void checkForUnlabelledTotal(String currency) {
@@ -200,8 +201,9 @@ final class ControlTotals {
         }
         if (mayBeCut) {
             throw input.createError(
-                    "the file may be truncated: it ends without a line break, and the %s in row %d may lack its last characters. If it is whole, end it with a line break, or pass --expect-total. Nothing was sent."
-                            .formatted(column, row.number()));
+                    "the file may be truncated: it ends without a line break, and the %s in row %d may lack its last characters. If it is whole, end it with a line break%s. Nothing was sent."
+                            .formatted(
+                                    column, row.number(), column.equals("amount") ? ", or pass --expect-total" : ""));
         }
     }
 

@@ -254,6 +254,23 @@ class PayrollFileTest {
         runDryRun(text + "00.00", "--pay-run", "jan").expectExit(0);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "amount,idempotency_key,account_id,account_number;5,jan-w11,w11,5550123911;6,jan-w12,w12,55501239;5",
+                "amount,account_id,account_number,idempotency_key;5,w11,123,jan-w11;6,w12,124,jan-w;5",
+                "amount,idempotency_key,account_number,account_id;5,jan-w11,123,w11;6,jan-w12,124,w1;5",
+                "idempotency_key,account_id,account_number,amount;jan-w11,w11,123,5;jan-w12,w12,124,6;0"
+            })
+    void acceptsExpectedTotalAsProofOnlyOfLastAmount(
+            String header, String firstRow, String lastRow, int expectedExitCode) throws IOException {
+        String text = "currency,routing_number,holder_name,%s\nUSD,011000015,A,%s\nUSD,011000015,B,%s"
+                .formatted(header, firstRow, lastRow);
+        runDryRun(text, "--expect-total=11.00").expectExit(expectedExitCode);
+        runDryRun(text + "\n", "--expect-total=11.00").expectExit(0);
+    }
+
     @Test
     void readsMappedColumnsAndIbanWithoutRoutingNumber() throws IOException {
         String text = "Employee,Amount,Net Pay,currency,IBAN,holder_name\nw1,99,71.50,EUR,DE89370400440532013000,A\n";
