@@ -1,13 +1,18 @@
 package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.PayoutState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A corrected file repeats no row for which the cancellation of its run was too late. A row here is a key, an account and an amount. */
@@ -20,7 +25,16 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkRowAfterChangedAmounts,
                 this::checkRowAfterUnrelatedRows,
                 this::checkEqualWagesInTwoBatches,
-                this::checkEqualWagesInTwoAttempts);
+                this::checkEqualWagesInTwoAttempts,
+                this::checkTooLateReplacement,
+                this::checkStoppedReplacement,
+                this::checkReplacementOfEarlierWage,
+                this::checkSimilarKeyOfCancelledChain,
+                this::checkAddedRowOfCancelledChain,
+                this::checkPartlyCorrectedRun,
+                this::checkTwoCancelledRuns,
+                this::checkCancellationsInTwoPeriods,
+                this::checkKeptKeyOfStoppedRow);
     }
 
     private void checkRerunWithoutPayRun() throws IOException {
@@ -61,6 +75,109 @@ class CorrectedFileIT extends AbstractCommandTest {
         cancelRun("f", "wrong-salary-f,f,9.50\n", "wrong-bonus-f,f,9.50\n");
         runCommand(0, "pay", writePayroll("fixed-bonus-f,f,9.50\n"));
         assertRefusal("fixed-bonus-f,f,9.50\nfixed-salary-f,f,9.50\n", "wrong-salary-f");
+    }
+
+    private void checkTooLateReplacement() throws IOException {
+        submitCancelledPayout(createRequest("g", "wrong-g", 900, null));
+        client.openSession().submitPayout(createRequest("g", "repair-g", 950, "wrong-g"));
+        awaitSettlement("g");
+        runCommand(4, "pay-run", "cancel", "g", "--reason=test", "--yes");
+        assertRefusal("fixed-g,g,9.50\n", "repair-g");
+        assertRefusal("fixed-g,g,9.00\n", "repair-g");
+    }
+
+    private void checkStoppedReplacement() throws IOException {
+        submitCancelledPayout(createRequest("h", "wrong-h", 950, null));
+        runWhilePaused(() -> {
+            client.openSession().submitPayout(createRequest("h", "repair-h", 950, "wrong-h"));
+            runCommand(0, "pay-run", "cancel", "h", "--reason=test", "--yes");
+        });
+        runCommand(0, "pay", writePayroll("fixed-h,h,9.50\n"), "--wait");
+    }
+
+    private void checkReplacementOfEarlierWage() throws IOException {
+        submitCancelledPayout(createRequest("i", "earlier-i", 950, null));
+        cancelRun("later-i", "wrong-i,i,9.50\n", "");
+        client.openSession().submitPayout(createRequest("i", "repair-i", 950, "earlier-i"));
+        assertRefusal("fixed-i,i,9.50\n", "wrong-i");
+    }
+
+    private void checkSimilarKeyOfCancelledChain() throws IOException {
+        submitCancelledPayout(createRequest("j", "wrong-j", 950, null));
+        submitCancelledPayout(createRequest("j", "repair-j", 950, "wrong-j"));
+        runCommand(0, "pay", writePayroll("WRONG-j,j,9.50\n"), "--wait");
+    }
+
+    private void checkAddedRowOfCancelledChain() throws IOException {
+        runCommand(0, "pay", writePayroll("first-k1,k1,1.00\n"), "--pay-run=k");
+        submitCancelledPayout(createRequest("k", "wrong-k", 950, null));
+        submitCancelledPayout(createRequest("k", "repair-k", 950, "wrong-k"));
+        runCommand(0, "pay", writePayroll("first-k1,k1,1.00\nfixed-k,k,9.50\n"), "--pay-run=k", "--add-rows", "--wait");
+    }
+
+    private void checkPartlyCorrectedRun() throws IOException {
+        cancelRun(
+                "m",
+                "wrong-m,m,9.50\n",
+                createBatch("wrong-m%1$d,m%1$d,9.50\n") + createBatch("wrong-n%1$d,n%1$d,9.50\n"));
+        List<String> rows = client.openSession().openPayRun("m").listPayouts(PayoutState.CANCELLED).stream()
+                .map(payout -> "urgent-%1$s,%1$s,9.50\n".formatted(payout.accountId()))
+                .toList();
+        runCommand(0, "pay", writePayroll(String.join("", rows.subList(0, 800))));
+        assertRefusal("fixed-m,m,9.50\n", "wrong-m");
+        runCommand(0, "pay", writePayroll(String.join("", rows.subList(800, 1_200))));
+        runCommand(0, "pay", writePayroll("next-m,m,9.50\n"));
+    }
+
+    private void checkTwoCancelledRuns() throws IOException {
+        runCommand(0, "pay", writePayroll("first-p1,p1,9.50\n"), "--pay-run=first-p", "--wait");
+        cancelRun("second-p", "second-p2,p2,9.50\n", "second-p1,p1,9.50\nsecond-p3,p3,9.50\n");
+        runCommand(4, "pay-run", "cancel", "first-p", "--reason=test", "--yes");
+        assertRefusal("fixed-p1,p1,9.50\nfixed-p3,p3,9.50\n", "first-p1");
+    }
+
+    private void checkCancellationsInTwoPeriods() throws IOException {
+        cancelRun("january-q", "january-q1,q1,9.50\n", "january-q2,q2,9.50\n");
+        runCommand(0, "pay", writePayroll("fixed-january-q2,q2,9.50\n"));
+        cancelRun("february-q", "february-q3,q3,9.50\n", "february-q1,q1,9.50\nfebruary-q2,q2,9.50\n");
+        runCommand(0, "pay", writePayroll("fixed-february-q1,q1,9.50\nfixed-february-q2,q2,9.50\n"));
+    }
+
+    private void checkKeptKeyOfStoppedRow() throws IOException {
+        cancelRun("r", "wrong-r1,r1,9.50\n", "wrong-r2,r2,9.50\nwrong-r3,r3,9.50\n");
+        String rows = "wrong-r1,r1,9.50\nfixed-r2,r2,9.50\n";
+        assertThat(runCommand(5, "pay", writePayroll(rows + "wrong-r3,r3,9.50\n"), "--pay-run=fixed-r", "--add-rows")
+                        .errorOutput())
+                .contains("wrong-r3 belongs to the pay run r", "error: 1 of ");
+        runCommand(0, "pay", writePayroll(rows + "fixed-r3,r3,9.50\n"), "--pay-run=fixed-r", "--add-rows", "--wait");
+        runCommand(0, "pay-run", "show", "fixed-r");
+    }
+
+    /** {@code accountId} is also the ID of the request's pay run. */
+    private static PayoutRequest createRequest(
+            String accountId, String key, long amountMinor, @Nullable String replaces) {
+        return new PayoutRequest(key, accountId, amountMinor, "USD", DESTINATION, null, null, replaces, accountId);
+    }
+
+    private void submitCancelledPayout(PayoutRequest request) {
+        runWhilePaused(() -> {
+            client.openSession().submitPayout(request);
+            client.openSession().cancelPayout(request.idempotencyKey(), "test");
+        });
+    }
+
+    private void runWhilePaused(Runnable action) {
+        runCommand(0, "outbox", "pause", "--all", "--reason=test");
+        try {
+            action.run();
+        } finally {
+            runCommand(0, "outbox", "resume", "--all", "--reason=test");
+        }
+    }
+
+    private void awaitSettlement(String runId) {
+        await().atMost(TIMEOUT)
+                .until(() -> client.openSession().openPayRun(runId).getSummary().settled());
     }
 
     private void cancelRun(String runId, String paidRows, String stoppedRows) throws IOException {

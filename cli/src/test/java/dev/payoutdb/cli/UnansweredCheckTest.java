@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A check that gets no answer at first still decides what a command may send. */
 class UnansweredCheckTest {
@@ -73,6 +74,48 @@ class UnansweredCheckTest {
 
         assertThat(writeCount).hasValue(0);
         run.expectExit(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,none,101", "99,none,99", "200,W7,200", "200,w7,200"})
+    void skipsUnavailableSpellingOnlyInLargeFileOfNewAccounts(
+            int checkedRowCount, String knownAccountId, int expectedWriteCount) throws IOException {
+        payNewAccounts(checkedRowCount, knownAccountId);
+
+        assertThat(writeCount).hasValue(expectedWriteCount);
+    }
+
+    /** The unavailable spelling has a payout here. The router's answers equal those for a new worker, whose row must not wait. */
+    @Test
+    @ExpectedToFail(
+            value = "The available shards cannot distinguish a retyped row from the other rows of a first payroll",
+            withExceptions = AssertionError.class)
+    void paysNoRetypedRowAmongNewAccountsWhileItsEarlierSpellingIsUnavailable() throws IOException {
+        payNewAccounts(200, "none");
+
+        assertThat(writeCount).hasValue(200);
+    }
+
+    /** The lower-case spelling of the last account is unavailable. Of the others, only {@code knownAccountId} has a payout. */
+    private void payNewAccounts(int checkedRowCount, String knownAccountId) throws IOException {
+        Path path = Files.writeString(
+                directory.resolve("payroll.csv"),
+                "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
+                        + IntStream.rangeClosed(0, checkedRowCount)
+                                .mapToObj("acme-W%1$d,W%1$d,1.00,USD,011000015,123,Ann\n"::formatted)
+                                .collect(Collectors.joining()));
+        ScriptedRouter router = new ScriptedRouter(directory, (endpoint, item) -> {
+            if (!endpoint.endsWith("-lookups")) {
+                return refuseWrite();
+            } else if (item.asText().equals(knownAccountId)) {
+                return "{\"idempotency_keys\": [\"earlier\"]}";
+            } else if (item.asText().equals("earlier")) {
+                return PAYOUT.formatted("earlier", "\"state\": \"paid\"");
+            }
+            return item.asText().equals("w" + checkedRowCount) ? ScriptedRouter.UNAVAILABLE : ScriptedRouter.NOT_FOUND;
+        });
+
+        router.runCommand("pay", path.toString(), "--retry-timeout=0");
     }
 
     @Test

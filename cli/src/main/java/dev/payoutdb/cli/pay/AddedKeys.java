@@ -9,6 +9,7 @@ import dev.payoutdb.client.model.ManifestStatus;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.PayoutState;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -71,7 +72,7 @@ final class AddedKeys {
         }
     }
 
-    /** Returns the keys to record, and adds each row whose key belongs to another wage to {@code problems}. It needs every shard. */
+    /** Returns the keys to record, and adds each row that its key cannot pay in this run to {@code problems}. It needs every shard. */
     static Iterable<String> selectKeys(PayoutdbClient client, String payRun, Payroll payroll, RowProblems problems) {
         BitSet omittedRowNumbers = new BitSet();
         Iterators.partition(payroll.streamRows().iterator(), LOOKUP_BATCH_SIZE).forEachRemaining(rows -> {
@@ -86,7 +87,22 @@ final class AddedKeys {
                             "invalid",
                             "its key %s belongs to a payout outside this pay run, with another account or amount"
                                     .formatted(request.idempotencyKey())));
-                } else if ((stored != null && stored.payRunId() != null && !payRun.equals(stored.payRunId()))
+                } else if (stored != null
+                        && isInOtherRun(stored, payRun)
+                        && !PayoutChain.readChain(client, stored)
+                                .hasPayout(payout -> payout.state() == PayoutState.PAID)) {
+                    problems.add(new RowProblems.RowProblem(
+                            row.rowNumber(),
+                            request.idempotencyKey(),
+                            "invalid",
+                            "its key %s belongs to the pay run %s, where it is %s, so this run cannot pay it. If a cancellation has stopped that wage, give the row a new key. Otherwise remove the row."
+                                    .formatted(
+                                            request.idempotencyKey(),
+                                            stored.payRunId(),
+                                            stored.replacedBy() == null
+                                                    ? stored.state()
+                                                    : "replaced by " + stored.replacedBy())));
+                } else if ((stored != null && isInOtherRun(stored, payRun))
                         || (request.replaces() != null && !isOwedOutsideRun(payouts.get(request.replaces()), payRun))) {
                     omittedRowNumbers.set(Math.toIntExact(row.rowNumber()));
                 }
@@ -104,6 +120,10 @@ final class AddedKeys {
                         Stream.of(row.request().idempotencyKey(), row.request().replaces()))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private static boolean isInOtherRun(Payout payout, String payRun) {
+        return payout.payRunId() != null && !payRun.equals(payout.payRunId());
     }
 
     private static boolean isSameWage(PayoutRequest request, Payout payout) {

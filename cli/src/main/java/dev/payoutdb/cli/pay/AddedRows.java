@@ -36,6 +36,7 @@ final class AddedRows implements Closeable {
         ADDED_ROW,
         KNOWN_ROW,
         PAYOUT,
+        REPLACED_PAYOUT,
         FAILED_PAYOUT
     }
 
@@ -159,7 +160,9 @@ final class AddedRows implements Closeable {
                             payout.amountMinor(),
                             payout.currency(),
                             payout.destination()),
-                    EarlierPayments.hasFailed(payout) ? Source.FAILED_PAYOUT : Source.PAYOUT,
+                    EarlierPayments.hasFailed(payout)
+                            ? Source.FAILED_PAYOUT
+                            : payout.replacedBy() != null ? Source.REPLACED_PAYOUT : Source.PAYOUT,
                     0);
         }
     }
@@ -217,7 +220,10 @@ final class AddedRows implements Closeable {
                 : number.substring(number.length() - VISIBLE_CHARACTER_COUNT);
     }
 
-    private static void checkGroup(List<Entry> group, BitSet refusedRowNumbers, RowProblems problems) {
+    private void checkGroup(List<Entry> group, BitSet refusedRowNumbers, RowProblems problems) {
+        if (group.stream().noneMatch(entry -> entry.source() == Source.ADDED_ROW)) {
+            return;
+        }
         Set<String> fileKeys = group.stream()
                 .filter(entry -> entry.rowNumber() > 0)
                 .map(Entry::key)
@@ -226,6 +232,7 @@ final class AddedRows implements Closeable {
                 group.stream().filter(entry -> entry.rowNumber() == 0).toList();
         Entry omitted = payouts.stream()
                 .filter(payout -> !fileKeys.contains(payout.key()) && !fileKeys.contains(payout.replacedKey()))
+                .filter(payout -> payout.source() != Source.REPLACED_PAYOUT || mayChainPayWorker(payout))
                 .findFirst()
                 .orElse(null);
         // Fields that the run's payouts share across accounts identify no worker.
@@ -247,6 +254,13 @@ final class AddedRows implements Closeable {
                                         .formatted(row.criterion().description)));
             }
         }
+    }
+
+    private boolean mayChainPayWorker(Entry payout) {
+        Payout first = PayoutLookup.lookUpPayouts(client, List.of(payout.key()))
+                .getFirst()
+                .getOrThrow();
+        return PayoutChain.readChain(client, first).mayPayWorker();
     }
 
     private static boolean isRepetition(Entry row, Entry payout) {

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +38,14 @@ final class CancelledRuns {
     /** It limits the check of a run whose cancellation stopped nothing, and is shorter than a weekly pay period. */
     private static final Duration CORRECTION_PERIOD = Duration.ofDays(5);
 
-    private static final int STOPPED_SAMPLE_COUNT = 100;
+    private static final int STOPPED_SAMPLE_COUNT = 1_000;
     private static final int HISTORY_LENGTH = 8;
 
     /** A cancelled run that no later run has corrected. */
     private record OpenRun(PayRun summary, boolean hasStoppedPayouts) {}
+
+    /** {@code payout} pays a wage of the cancelled run {@code runId}. A replacement may be outside that run. */
+    record TooLatePayout(Payout payout, String runId) {}
 
     private final @Nullable String payRun;
     private final Map<String, Optional<OpenRun>> openRunsById = new ConcurrentHashMap<>();
@@ -75,22 +80,33 @@ final class CancelledRuns {
      * @param history the account's newest payouts, newest first
      */
     @Nullable
-    Payout findRepeatedPayout(
+    TooLatePayout findRepeatedPayout(
             PayoutdbClient client, PayoutRequest request, List<PayoutRequest> newRequests, List<Payout> history) {
-        List<Payout> equalPayouts = history.stream()
-                .filter(payout -> payout.amountMinor() == request.amountMinor()
-                        && payout.currency().equals(request.currency())
-                        && payout.replaces() == null)
+        List<PayoutChain> equalChains = PayoutChain.groupPayouts(history).stream()
+                .filter(chain -> chain.hasPayout(payout -> payout.amountMinor() == request.amountMinor()
+                        && payout.currency().equals(request.currency())))
                 .toList();
-        for (Payout payout : equalPayouts) {
-            String runId = payout.payRunId();
-            Optional<OpenRun> run = runId == null || runId.equals(payRun)
-                    ? Optional.empty()
-                    : openRunsById.computeIfAbsent(runId, _ -> readOpenRun(client, runId));
-            if (run.isPresent()) {
-                return findTooLatePayout(run.get(), request, newRequests, equalPayouts);
+        Set<String> checkedRunIds = new HashSet<>();
+        for (PayoutChain chain : equalChains) {
+            boolean awaitsCorrection = false;
+            for (Payout payout : chain.payouts()) {
+                String runId = payout.payRunId();
+                Optional<OpenRun> run = runId == null || runId.equals(payRun)
+                        ? Optional.empty()
+                        : openRunsById.computeIfAbsent(runId, _ -> readOpenRun(client, runId));
+                if (run.isPresent()) {
+                    TooLatePayout tooLate = checkedRunIds.add(runId)
+                            ? findTooLatePayout(run.get(), request, newRequests, equalChains)
+                            : null;
+                    if (tooLate != null) {
+                        return tooLate;
+                    }
+                    awaitsCorrection |= run.get().hasStoppedPayouts();
+                }
             }
-            if (!isInFile(payout)) {
+            // A wage of a later period ends the search. A chain whose original is not in history may be of any period.
+            Payout first = chain.payouts().getFirst();
+            if (!awaitsCorrection && first.replaces() == null && !isInFile(first) && chain.mayPayWorker()) {
                 return null;
             }
         }
@@ -98,15 +114,19 @@ final class CancelledRuns {
     }
 
     /** Returns a payout that {@code run} has not stopped, if the file has more wages equal to {@code request} than it has stopped. */
-    private @Nullable Payout findTooLatePayout(
-            OpenRun run, PayoutRequest request, List<PayoutRequest> newRequests, List<Payout> equalPayouts) {
-        List<Payout> runPayouts = equalPayouts.stream()
-                .filter(payout -> run.summary().payRunId().equals(payout.payRunId()))
+    private @Nullable TooLatePayout findTooLatePayout(
+            OpenRun run, PayoutRequest request, List<PayoutRequest> newRequests, List<PayoutChain> equalChains) {
+        String runId = run.summary().payRunId();
+        List<PayoutChain> runChains = equalChains.stream()
+                .filter(chain -> chain.hasPayout(payout -> runId.equals(payout.payRunId())))
                 .toList();
-        List<Payout> stoppedPayouts = runPayouts.stream()
-                .filter(payout -> isStopped(payout, run.summary()))
+        // The stopped replacement of an earlier run's wage is repeated with replaces, so it accounts for no new row.
+        List<Payout> stoppedPayouts = runChains.stream()
+                .filter(chain -> chain.streamEffectivePayouts().allMatch(payout -> isStopped(payout, run.summary())))
+                .map(chain -> chain.payouts().getFirst())
+                .filter(payout -> runId.equals(payout.payRunId()))
                 .toList();
-        if (stoppedPayouts.size() == runPayouts.size()) {
+        if (stoppedPayouts.size() == runChains.size()) {
             return null;
         }
         if (!stoppedPayouts.isEmpty()) {
@@ -117,19 +137,22 @@ final class CancelledRuns {
                     .filter(other -> other.amountMinor() == request.amountMinor()
                             && other.currency().equals(request.currency()))
                     .forEach(other -> fileKeys.add(other.idempotencyKey()));
-            equalPayouts.stream()
-                    .filter(payout ->
-                            isInFile(payout) && !runPayouts.contains(payout) && EarlierPayments.mayPayWorker(payout))
+            equalChains.stream()
+                    .filter(chain -> !runChains.contains(chain) && chain.mayPayWorker())
+                    .map(chain -> chain.payouts().getFirst())
+                    .filter(payout -> payout.replaces() == null && isInFile(payout))
                     .forEach(payout -> fileKeys.add(payout.idempotencyKey()));
             if (fileKeys.size() <= stoppedPayouts.size()) {
                 return null;
             }
         }
-        return runPayouts.stream()
+        return runChains.stream()
+                .flatMap(PayoutChain::streamEffectivePayouts)
                 .filter(payout -> !isStopped(payout, run.summary()))
                 .filter(payout -> run.hasStoppedPayouts()
                         || payout.createdAt().plus(CORRECTION_PERIOD).isAfter(Instant.now()))
                 .findFirst()
+                .map(payout -> new TooLatePayout(payout, runId))
                 .orElse(null);
     }
 
@@ -172,12 +195,7 @@ final class CancelledRuns {
         if (summary.cancellation() == null) {
             return Optional.empty();
         }
-        List<String> accountIds = runClient.listPayouts(PayoutState.CANCELLED).skipUnavailableShards(_ -> {}).stream()
-                .filter(payout -> isStopped(payout, summary))
-                .map(Payout::accountId)
-                .distinct()
-                .limit(STOPPED_SAMPLE_COUNT)
-                .toList();
+        List<String> accountIds = sampleStoppedAccounts(runClient, summary);
         List<AccountKeys> results =
                 client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, HISTORY_LENGTH);
         Map<String, List<String>> keysByAccount = new LinkedHashMap<>();
@@ -186,16 +204,34 @@ final class CancelledRuns {
                     accountIds.get(index), requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
         }
         // The file's own payouts are no evidence of a correction, and may hide one.
-        List<Payout> newestPayouts = readPayouts(client, keysByAccount).values().stream()
-                .flatMap(history -> history.stream()
+        List<List<Payout>> histories = readPayouts(client, keysByAccount).values().stream()
+                .map(history -> history.stream()
                         .filter(payout -> runId.equals(payout.payRunId()) || !isInFile(payout))
-                        .limit(1))
+                        .toList())
+                .filter(history -> !history.isEmpty())
                 .toList();
-        long repaidCount = newestPayouts.stream()
-                .filter(payout -> !runId.equals(payout.payRunId()) && EarlierPayments.mayPayWorker(payout))
+        long repaidCount = histories.stream()
+                .filter(history -> history.stream()
+                        .takeWhile(payout -> !runId.equals(payout.payRunId()))
+                        .anyMatch(payout -> payout.state() == PayoutState.PAID
+                                || (payout.replacedBy() == null && EarlierPayments.mayPayWorker(payout))))
                 .count();
-        return 2 * repaidCount > newestPayouts.size()
+        return 2 * repaidCount > histories.size()
                 ? Optional.empty()
                 : Optional.of(new OpenRun(summary, !accountIds.isEmpty()));
+    }
+
+    /** Returns the stopped accounts with the lowest hashes. That sample is repeatable, and independent of the order of the rows. */
+    private static List<String> sampleStoppedAccounts(PayRunClient runClient, PayRun summary) {
+        TreeMap<Long, String> accountIdsByHash = new TreeMap<>();
+        runClient.listPayouts(PayoutState.CANCELLED).skipUnavailableShards(_ -> {}).stream()
+                .filter(payout -> isStopped(payout, summary))
+                .forEach(payout -> {
+                    accountIdsByHash.put(hashKey(payout.accountId()), payout.accountId());
+                    if (accountIdsByHash.size() > STOPPED_SAMPLE_COUNT) {
+                        accountIdsByHash.pollLastEntry();
+                    }
+                });
+        return List.copyOf(accountIdsByHash.values());
     }
 }

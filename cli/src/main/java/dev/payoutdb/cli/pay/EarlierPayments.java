@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -53,6 +54,9 @@ final class EarlierPayments {
     /** The first rows are compared with a longer history, which finds a rewritten file of years ago. */
     private static final int LONG_HISTORY_ROW_COUNT = 100;
 
+    /** This many fully checked rows of new accounts, and no known account, identify a first payroll. */
+    private static final int MIN_NEW_ACCOUNT_ROW_COUNT = 100;
+
     private static final int LONG_HISTORY_LENGTH = 2_000;
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENT_BATCH_COUNT = 12;
@@ -75,6 +79,12 @@ final class EarlierPayments {
     private volatile boolean hasSamplePassed;
     private volatile boolean hasRefusedRow;
     private volatile boolean hasStoredRow;
+
+    /** Whether an account of the file has a payout, under any spelling. */
+    private volatile boolean hasKnownAccount;
+
+    /** The rows of accounts without payouts whose lookups were all answered. */
+    private final AtomicInteger newAccountRowCount = new AtomicInteger();
 
     EarlierPayments(PayrollOptions options, boolean derivesKeys) {
         payRun = options.payRun;
@@ -191,10 +201,12 @@ final class EarlierPayments {
         if (!allowsRepeatedWages) {
             compareCancelledRuns(client, newRows, histories, errors);
         }
-        List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories, errors);
+        Map<Long, Problem> spellingErrors = new HashMap<>();
+        List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories, spellingErrors);
         newRows.forEach(row -> candidates.addAll(
                 listCandidates(row, requireNonNull(histories.get(row.request().accountId())))));
-        compareCandidates(client, candidates, errors);
+        compareCandidates(client, candidates, errors, spellingErrors);
+        addSpellingErrors(newRows, histories, spellingErrors, errors);
         uncheckedRows.stream()
                 .filter(row -> row.creationRefusal() != null)
                 .forEach(row -> errors.put(row.rowNumber(), createRefusal(requireNonNull(row.creationRefusal()))));
@@ -202,6 +214,30 @@ final class EarlierPayments {
         markPassedRows(uncheckedRows, errors.keySet());
         errors.replaceAll((_, error) -> error.withOutcome(Outcome.NOT_COMMITTED));
         return errors;
+    }
+
+    /**
+     * Makes the row of a new account wait for its unanswered spellings, unless the file is a first payroll. One that was paid under other
+     * spellings shows that in its fully checked rows, because a hash decides which rows those are.
+     */
+    private void addSpellingErrors(
+            List<PayrollRow> rows,
+            Map<String, List<String>> histories,
+            Map<Long, Problem> spellingErrors,
+            Map<Long, Problem> errors) {
+        if (histories.values().stream().anyMatch(history -> !history.isEmpty())) {
+            hasKnownAccount = true;
+        }
+        for (PayrollRow row : rows) {
+            if (!requireNonNull(histories.get(row.request().accountId())).isEmpty()) {
+                spellingErrors.remove(row.rowNumber());
+            } else if (!errors.containsKey(row.rowNumber()) && !spellingErrors.containsKey(row.rowNumber())) {
+                newAccountRowCount.incrementAndGet();
+            }
+        }
+        if (newAccountRowCount.get() < MIN_NEW_ACCOUNT_ROW_COUNT || hasKnownAccount) {
+            spellingErrors.forEach(errors::putIfAbsent);
+        }
     }
 
     /** Removes the error of each row that has a payout, because its submission is a replay. */
@@ -304,7 +340,8 @@ final class EarlierPayments {
                 List<Payout> history =
                         payoutsByAccount.getOrDefault(requests.getFirst().accountId(), List.of());
                 for (PayrollRow row : accountRows) {
-                    Payout payout = cancelledRuns.findRepeatedPayout(client, row.request(), requests, history);
+                    CancelledRuns.TooLatePayout payout =
+                            cancelledRuns.findRepeatedPayout(client, row.request(), requests, history);
                     if (payout != null) {
                         errors.put(row.rowNumber(), createCancelledRunRefusal(row, payout));
                     }
@@ -325,7 +362,7 @@ final class EarlierPayments {
                 candidates.add(new Candidate(
                         row,
                         key,
-                        alternativeKeys.contains(key) || history.isEmpty(),
+                        alternativeKeys.contains(key),
                         payout -> hasSamePayee(request, payout) ? createRepetitionRefusal(row, payout) : null));
             }
             for (String key : selectSimilarKeys(request, history)) {
@@ -374,6 +411,9 @@ final class EarlierPayments {
                 errors.putIfAbsent(row.rowNumber(), error);
             }
             List<String> history = requireNonNullElse(results.get(index).idempotencyKeys(), List.of());
+            if (!history.isEmpty()) {
+                hasKnownAccount = true;
+            }
             for (String key : selectSimilarKeys(row.request(), history)) {
                 // IDs that differ in case may also be those of two workers.
                 candidates.add(new Candidate(
@@ -399,7 +439,11 @@ final class EarlierPayments {
                 .toList();
     }
 
-    private void compareCandidates(PayoutdbClient client, List<Candidate> candidates, Map<Long, Problem> errors) {
+    private void compareCandidates(
+            PayoutdbClient client,
+            List<Candidate> candidates,
+            Map<Long, Problem> errors,
+            Map<Long, Problem> spellingErrors) {
         List<Result> results = PayoutLookup.lookUpPayouts(
                 client, candidates.stream().map(Candidate::key).toList());
         for (int index = 0; index < results.size(); index++) {
@@ -407,16 +451,25 @@ final class EarlierPayments {
             Payout payout = results.get(index).payout();
             Problem refusal =
                     payout != null && mayPayWorker(payout) ? candidate.refusal().apply(payout) : null;
-            if (refusal != null) {
-                errors.put(candidate.row().rowNumber(), refusal);
-                hasRefusedRow = true;
+            try {
+                if (refusal != null
+                        && PayoutChain.readChain(client, requireNonNull(payout)).mayPayWorker()) {
+                    errors.put(candidate.row().rowNumber(), refusal);
+                    hasRefusedRow = true;
+                }
+            } catch (PayoutdbException error) {
+                errors.putIfAbsent(candidate.row().rowNumber(), error.getProblem());
+            }
+            if (payout != null) {
+                hasKnownAccount = true;
             }
         }
         for (int index = 0; index < results.size(); index++) {
             Candidate candidate = candidates.get(index);
             Problem error = results.get(index).error();
-            if (error != null && !PayoutLookup.isAbsence(error) && (candidate.isRequired() || hasRefusedRow)) {
-                errors.putIfAbsent(candidate.row().rowNumber(), error);
+            if (error != null && !PayoutLookup.isAbsence(error)) {
+                (candidate.isRequired() || hasRefusedRow ? errors : spellingErrors)
+                        .putIfAbsent(candidate.row().rowNumber(), error);
             }
         }
     }
@@ -449,11 +502,12 @@ final class EarlierPayments {
                         + " Restore the earlier key, or remove the row. If it is another wage, pass --allow-similar-keys.");
     }
 
-    private static Problem createCancelledRunRefusal(PayrollRow row, Payout payout) {
+    private static Problem createCancelledRunRefusal(PayrollRow row, CancelledRuns.TooLatePayout tooLate) {
+        Payout payout = tooLate.payout();
         return createRefusal(
                 describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
                         + " That has the same account and amount, and the cancellation of the pay run %s has not stopped it. Remove the row. If it is another wage, pass --allow-repeated-wages."
-                                .formatted(payout.payRunId()));
+                                .formatted(tooLate.runId()));
     }
 
     static boolean hasFailed(Payout payout) {
