@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ReceiptConflicts;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
@@ -135,7 +136,7 @@ final class ReceiptLookups {
                 () -> continuePass(indexes, isSelected, entries.getLast().position(), failedProviders, onFinished);
         List<StoredPayout> payouts = entries.stream()
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
-                .filter(this::needsReceipt)
+                .filter(payout -> needsReceipt(state, payout))
                 .filter(payout -> payout.getGapStatus() == GapStatus.UNRESOLVED || isSelected.test(payout))
                 .filter(payout -> !failedProviders.contains(getProvider(state, payout)))
                 .toList();
@@ -176,9 +177,10 @@ final class ReceiptLookups {
     }
 
     /** Format version 1 withheld a payout whose receipt did not match, and did not store that receipt. */
-    private boolean needsReceipt(StoredPayout payout) {
+    static boolean needsReceipt(ShardState state, StoredPayout payout) {
         return payout.getReceiptId().isEmpty()
                 ? payout.getBatchPosition() != 0
+                        || ReceiptConflicts.hasDecidableConflict(payout)
                         || (payout.getState() == PayoutState.UNCERTAIN
                                 && payout.getConflictingReceiptsCount() == 0
                                 && state.getLedgers().isOfFormatVersion1(payout))

@@ -80,10 +80,21 @@ public final class ReceiptConflicts {
 
     /** Returns the conflict that stops a payout until its body is known. The receipt, if it matches then, removes it. */
     public static ConflictingReceipt createUndecidable(Receipt receipt) {
-        return create(
-                receipt,
-                "receipt_id=%s cannot be compared, because this unresolved entry of release 0.3.0 has no bank numbers. Submit the payout again, and it is checked."
-                        .formatted(receipt.getReceiptId()));
+        return create(receipt, describeUndecidable(receipt.getReceiptId()));
+    }
+
+    /** Returns whether {@code payout} has a conflict from {@link #createUndecidable}, and now the body that decides it. */
+    public static boolean hasDecidableConflict(StoredPayoutOrBuilder payout) {
+        return !payout.getBody().isEmpty()
+                && payout.getConflictingReceiptsList().stream()
+                        .anyMatch(conflict ->
+                                conflict.getExplanation().equals(describeUndecidable(conflict.getReceiptId())));
+    }
+
+    /** Stored conflicts are recognized by this text, so it must not change. */
+    private static String describeUndecidable(String receiptId) {
+        return "receipt_id=%s cannot be compared, because this unresolved entry of release 0.3.0 has no bank numbers. Submit the payout again, and it is checked."
+                .formatted(receiptId);
     }
 
     /** Returns the conflict of a receipt that has an {@code invalid_reason}. */
