@@ -2,7 +2,9 @@ package dev.payoutdb.core.payout;
 
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -83,6 +85,30 @@ public final class PayoutOutcomes {
     public static boolean isDeclinedWithoutReceipt(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.DECLINED
                 && payout.getReceiptId().isEmpty();
+    }
+
+    /** Returns the conflicting receipts of {@code payout} except that of a withheld key. */
+    public static List<ConflictingReceipt> listIdentifiedConflicts(StoredPayoutOrBuilder payout) {
+        return payout.getConflictingReceiptsList().stream()
+                .filter(conflict -> !conflict.getReceiptId().equals(UNIDENTIFIED_RECEIPT_ID))
+                .toList();
+    }
+
+    /**
+     * Returns {@code original} without the dispute that withholding its chain's keys has caused. That dispute is no
+     * obstacle for a replacement whose key is withheld too, because it is never sent.
+     */
+    public static StoredPayout omitWithheldKeyDispute(StoredPayout original) {
+        List<ConflictingReceipt> identified = listIdentifiedConflicts(original);
+        return identified.size() == original.getConflictingReceiptsCount()
+                ? original
+                : original.toBuilder()
+                        .clearConflictingReceipts()
+                        .addAllConflictingReceipts(identified)
+                        .setReplacesPaidPayout(
+                                original.getReplacesPaidPayout() && !original.getReplacesDisputedPayout())
+                        .clearReplacesDisputedPayout()
+                        .build();
     }
 
     /** Returns why no new payout may name {@code original} in {@code replaces}. */

@@ -24,7 +24,7 @@ public final class Reissues {
                         .substring(0, HASH_DIGIT_COUNT);
     }
 
-    /** Returns why {@code original} cannot be reissued. An earlier reissue is no obstacle. */
+    /** Returns why {@code original} cannot be reissued. An earlier reissue is no obstacle, and only the shard can judge a withheld key. */
     public static Optional<String> findRefusal(StoredPayout original) {
         if (original.getBody().isEmpty()) {
             return Optional.of(
@@ -32,7 +32,7 @@ public final class Reissues {
         }
         return original.getReplacedBy().equals(deriveKey(original.getEvidence().getIdempotencyKey()))
                 ? Optional.empty()
-                : PayoutOutcomes.findReplacementRefusal(original);
+                : PayoutOutcomes.findReplacementRefusal(PayoutOutcomes.omitWithheldKeyDispute(original));
     }
 
     /** Returns whether {@code payout} is an unresolved reissue. No client has its request, but the payout that it replaces may. */

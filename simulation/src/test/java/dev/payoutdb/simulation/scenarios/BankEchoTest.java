@@ -59,6 +59,21 @@ class BankEchoTest extends ForcedScenario {
     }
 
     @Test
+    void reissuesARebuiltPayoutOnlyAfterAClientHasSubmittedItAgain() {
+        startWithOneRegion(SEED, 1);
+        PayoutRequest lost = writeLostPayout(createRequest());
+        bank.addLogEntry(BankProvider.createReceipt(lost, "declined", true));
+        rebuildFromTheLog();
+        confirmAndSignOff();
+        PayoutRequest reissue = Reissues.createRequest(awaitState(lost.getIdempotencyKey(), PayoutState.DECLINED));
+        assertError(tryWrite(createSession(), reissue), ErrorCode.INVALID_REQUEST);
+
+        write(createSession(), lost);
+
+        awaitReceipts(List.of(write(createSession(), reissue)));
+    }
+
+    @Test
     void replaysARebuiltPayoutWhoseReferenceTheBankHasCut() {
         startWithOneRegion(SEED, 1);
         PayoutRequest lost = writeLostPayout(

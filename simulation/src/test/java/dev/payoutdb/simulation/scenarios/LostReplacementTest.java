@@ -2,12 +2,17 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.workload.Cancellations;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A forced failover loses payouts that were cancelled, and rebuilds only their paid replacement. */
 class LostReplacementTest extends ForcedScenario {
@@ -43,6 +48,52 @@ class LostReplacementTest extends ForcedScenario {
                 ErrorCode.INVALID_REQUEST);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 2", "true, 3", "false, 3"})
+    void linksAChainWhoseKeysAnOperatorHasWithheld(boolean isFirstReplicated, int cancelledCount) {
+        startWithBankDisconnected(1);
+        if (!isFirstReplicated) {
+            stallReplication();
+        }
+        List<PayoutRequest> cancelled = new ArrayList<>();
+        PayoutRequest request = createRequest();
+        while (cancelled.size() < cancelledCount) {
+            cancelled.add(request);
+            request = writeAndCancel(request);
+            cluster.runFor(1_000);
+            stallReplication();
+        }
+        List<String> keys =
+                cancelled.stream().map(PayoutRequest::getIdempotencyKey).toList();
+        payAndLoseEast(request, keys);
+
+        for (PayoutRequest lost : cancelled.subList(isFirstReplicated ? 1 : 0, cancelledCount)) {
+            if (!lost.getReplaces().isEmpty()) {
+                assertThat(Reissues.findRefusal(readPayout(lost.getReplaces()))).isEmpty();
+            }
+            String key = write(createSession(), lost);
+            operator.resolve(awaitState(key, PayoutState.UNCERTAIN), PayoutState.CANCELLED);
+            awaitState(key, PayoutState.CANCELLED);
+            cluster.runFor(1_000);
+        }
+
+        assertThat(keys.stream().map(this::readPayout))
+                .noneMatch(PayoutOutcomes::isOwed)
+                .noneMatch(PayoutOutcomes::isDisputed)
+                .noneMatch(StoredPayout::getConflictOpen);
+        assertThat(bank.getReceipts()).hasSize(1);
+    }
+
+    @SeededTest
+    void refusesToReplaceAWithheldKeyByOneThatWouldBeSent(long seed) {
+        startWithBankDisconnected(seed);
+        PayoutRequest replacement = writeAndCancel(createRequest());
+        cluster.runFor(1_000);
+        stallReplication();
+        payAndLoseEast(writeAndCancel(clients.createRequest("other-account")), List.of(replacement.getReplaces()));
+        assertError(tryWrite(createSession(), replacement), ErrorCode.INVALID_REQUEST);
+    }
+
     private void startWithBankDisconnected(long seed) {
         startWithOneRegion(seed, 1);
         setBankConnected(false);
@@ -57,6 +108,10 @@ class LostReplacementTest extends ForcedScenario {
     }
 
     private void payAndLoseEast(PayoutRequest request) {
+        payAndLoseEast(request, List.of());
+    }
+
+    private void payAndLoseEast(PayoutRequest request, List<String> withheldKeys) {
         setBankConnected(true);
         awaitReceipts(List.of(write(createSession(), request)));
         loseEast();
@@ -64,7 +119,7 @@ class LostReplacementTest extends ForcedScenario {
         runUntil(
                 "the contradiction is recorded",
                 () -> !getNewestLedger().getContradictions().isEmpty());
-        operator.settleContradictions(0, getNewestLedger().getEpoch(), List.of(), List.of(request.getAccountId()));
+        operator.settleContradictions(0, getNewestLedger().getEpoch(), withheldKeys, List.of(request.getAccountId()));
         confirmAndSignOff();
     }
 }

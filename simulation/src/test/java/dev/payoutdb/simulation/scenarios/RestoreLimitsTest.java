@@ -69,6 +69,25 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
+    @ExpectedToFail(value = "A receipt does not name its sender", withExceptions = AssertionError.class)
+    void listsNoPaymentOfASystemWhoseDeclarationARestoreHasLost() {
+        List<ShardBackup> backups = new ArrayList<>();
+        runSetUp(() -> {
+            start(SEED);
+            cluster.runFor(3_000);
+            backups.add(ShardBackup.create(westReplica));
+            request = createRequest();
+            operator.declareOtherSystems(0, List.of(request.getIdempotencyKey()));
+            cluster.runFor(1_000);
+            bank.addForeignReceipt(request);
+        });
+
+        restoreBackup(backups.getFirst());
+
+        assertThat(getNewestLedger().getKeys()).isEmpty();
+    }
+
+    @Test
     @ExpectedToFail(value = "A lag above the bound is not detected", withExceptions = AssertionError.class)
     void paysOnceAfterARestoreIfTheLogLagsBeyondItsBound() {
         runSetUp(() -> payAndRestore(() -> bank.setFaults(HOUR_LAG)));

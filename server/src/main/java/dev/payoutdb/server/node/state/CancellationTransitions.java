@@ -83,6 +83,7 @@ final class CancellationTransitions {
 
     /** Puts payouts into their pay run, whose cancellation then covers and counts them. */
     void applyAdoption(PayRunAdoption adoption, RecordStamp stamp) {
+        adoption.getResubmittedKeysList().forEach(key -> updater.markResubmitted(state.getPayoutView(key)));
         PayRunTable payRuns = state.tables.payRuns;
         for (String key : adoption.getIdempotencyKeysList()) {
             if (!state.isPayRunUnknown(state.getPayoutView(key))) {

@@ -27,6 +27,13 @@ public final class PayoutRules {
         return payout.getState() == PayoutState.PENDING && payout.getBatchPosition() == 0;
     }
 
+    /** Returns whether the payout was rebuilt from a receipt, and neither a client nor a pay run has claimed it since. */
+    public static boolean isKnownOnlyFromReceipt(StoredPayoutOrBuilder payout) {
+        return payout.getEvidence().getForcedLedgerEpoch() != 0
+                && payout.getEvidence().getPayRunId().isEmpty()
+                && !payout.getResubmitted();
+    }
+
     /** Returns whether the payout was stopped before it was sent, on request or as an unneeded replacement. */
     public static boolean isCancelledUnsent(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.CANCELLED && !payout.hasResolvedBy();

@@ -113,6 +113,11 @@ final class PayoutUpdater {
         openForUpdate(current).setResentAfterBound(true);
     }
 
+    /** Sets a field that clients do not see, and so keeps the version. */
+    void markResubmitted(StoredPayoutOrBuilder current) {
+        openForUpdate(current).setResubmitted(true);
+    }
+
     /** Applies {@code change} to fields that a migration sets without a new version, on which all nodes must agree. */
     void updateWithoutVersion(StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         StoredPayout.Builder payout = openForUpdate(current);

@@ -151,6 +151,7 @@ final class RecordApplier {
         }
         updater.insert(payout, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
+        unexplained.removeConflictsOfLinkedChain(evidence, stamp);
     }
 
     /** Corrects the rows of the rules before version 4, once in a shard's history. */

@@ -21,10 +21,30 @@ public final class ReplacementRules {
                     "The payout %s has state=pending. If its cancellation was lost, cancel it again and then repeat this request. Without the repetition, the worker gets neither payout."
                             .formatted(original.getEvidence().getIdempotencyKey()));
         }
-        return PayoutOutcomes.findReplacementRefusal(original)
+        StoredPayout checked =
+                state.ledgers.isWithheld(replacementKey) ? PayoutOutcomes.omitWithheldKeyDispute(original) : original;
+        return PayoutOutcomes.findReplacementRefusal(checked)
                 .or(() -> findCountermand(
                         state, replacementKey, original.getEvidence().getIdempotencyKey()))
-                .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey));
+                .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey))
+                .or(() -> findUnknownSenderRefusal(state, original, replacementKey));
+    }
+
+    /** A receipt does not name its sender, and another system repays its failed payments without a link. */
+    private static Optional<String> findUnknownSenderRefusal(
+            ShardState state, StoredPayout original, String replacementKey) {
+        String key = original.getEvidence().getIdempotencyKey();
+        if (!PayoutRules.isKnownOnlyFromReceipt(original)
+                || !replacementKey.equals(Reissues.deriveKey(key))
+                || PayoutRules.hasPredecessor(
+                        original.getEvidence(),
+                        state::findPayoutView,
+                        member -> !PayoutRules.isKnownOnlyFromReceipt(member))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The payout %s was rebuilt from the bank's receipt, and may be another system's payment. If it is, write it off. Otherwise submit its original request again and repeat the reissue, or pay it under a new key, with this key in replaces."
+                        .formatted(key));
     }
 
     /** Returns whether {@code payout} may be written off, by itself or together with its unsent or failed replacement. */

@@ -28,7 +28,9 @@ final class ReplacementTransitions {
         }
         updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
         if (state.replacesPaidPayout(evidence)) {
-            payout.setState(PayoutState.CANCELLED)
+            // A withheld key is not proven unsent, so an operator resolves it.
+            boolean isWithheld = state.usesRulesOfVersion4() && state.ledgers.isWithheld(evidence.getIdempotencyKey());
+            payout.setState(isWithheld ? PayoutState.UNCERTAIN : PayoutState.CANCELLED)
                     .setReplacesPaidPayout(true)
                     .setReplacesDisputedPayout(PayoutRules.replacesDisputedPayout(evidence, state::findPayoutView));
         }

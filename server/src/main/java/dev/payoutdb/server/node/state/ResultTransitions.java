@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.StoredReturn;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -94,6 +95,19 @@ final class ResultTransitions {
                 row.setState(PayoutState.UNCERTAIN);
             }
         });
+    }
+
+    /** Removes the conflict that {@code payout} has because an operator withheld its key. */
+    void removeUnidentifiedConflict(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+        List<ConflictingReceipt> identified = PayoutOutcomes.listIdentifiedConflicts(payout);
+        if (identified.size() < payout.getConflictingReceiptsCount()) {
+            updateResult(
+                    payout,
+                    stamp,
+                    row -> row.clearConflictingReceipts()
+                            .addAllConflictingReceipts(identified)
+                            .setConflictOpen(row.getConflictOpen() && (!identified.isEmpty() || row.getLateReceipt())));
+        }
     }
 
     /** Only a return of all the money of a receipt undoes that receipt. Any other is a conflict. */

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
@@ -56,6 +57,33 @@ final class UnexplainedReceiptTransitions {
         for (UnexplainedReceipt finding : state.getUnexplainedReceipts().findByKey(evidence.getIdempotencyKey())) {
             applyToPayout(finding, stamp);
         }
+    }
+
+    /**
+     * If the new payout of {@code evidence} links its chain to a rebuilt replacement, that replacement's receipt is the one
+     * for which the earlier keys were withheld. Their conflicts stay if they may also stand for an invalid receipt.
+     */
+    void removeConflictsOfLinkedChain(PayoutEvidence evidence, RecordStamp stamp) {
+        if (!state.usesRulesOfVersion4()
+                || evidence.getReplaces().isEmpty()
+                || state.getPayoutView(evidence.getIdempotencyKey())
+                        .getReplacedBy()
+                        .isEmpty()
+                || state.ledgers.getAll().stream()
+                        .anyMatch(UnexplainedReceiptTransitions::mayHaveUnidentifiedReceipt)) {
+            return;
+        }
+        for (StoredPayoutOrBuilder member = state.findReplacedPayout(evidence);
+                member != null;
+                member = state.findReplacedPayout(member.getEvidence())) {
+            results.removeUnidentifiedConflict(member, stamp);
+        }
+    }
+
+    private static boolean mayHaveUnidentifiedReceipt(Ledger ledger) {
+        return ledger.isForced()
+                && (ledger.row.getContradictionCount() > ledger.row.getContradictionsCount()
+                        || ledger.row.getContradictionsList().stream().anyMatch(Contradiction::getNeedsKeys));
     }
 
     /** The receipt of the same payment settles the payout. Any other is a conflict, which an operator must review. */

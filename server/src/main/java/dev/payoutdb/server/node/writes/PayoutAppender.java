@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
+import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
@@ -94,6 +95,11 @@ public final class PayoutAppender implements StateListener {
                 ? selectPayRun(replay)
                 : payout.getEvidence().getPayRunId();
         if (payRunId.isEmpty()) {
+            if (PayoutRules.isKnownOnlyFromReceipt(payout)) {
+                commitLog.append(LogRecord.newBuilder()
+                        .setPayRunAdoption(PayRunAdoption.newBuilder()
+                                .addResubmittedKeys(payout.getEvidence().getIdempotencyKey())));
+            }
             return;
         }
         PayRunAdoption.Builder adoption = PayRunAdoption.newBuilder().setPayRunId(payRunId);
