@@ -7,8 +7,9 @@ A resolution of the paid replacement got 404.
 
 **Cause.** Of the actions on a payout, only the cancellation asked whether the history was complete.
 
-**Fix.** `PayoutActions.beginAction` asks for all of them. A write-off waits as long as a cancellation. Resolutions and settlements wait only for the bank's log, so they stay possible while a contradiction is open.
+**Fix.** A write-off waits as long as a cancellation, and no action answers 404 until the history is complete.
+The first version made every resolution wait too, which `RestoreTest` caught. That is not needed, because a later receipt that contradicts a resolution opens a conflict.
 
-**Cost.** These actions wait for the lag bound after a power cut too.
+**Cost.** Write-offs wait for the lag bound after a power cut too.
 
 **Test.** `LostOrdersTest.answersNoActionFromAnIncompleteHistory`.

@@ -77,7 +77,7 @@ class LostOrdersTest extends ForcedScenario {
         for (OperatorAction.Builder action : List.of(
                 OperatorAction.newBuilder().setWriteOffIdempotencyKey(original.getIdempotencyKey()),
                 OperatorAction.newBuilder()
-                        .setSettleConflict(ConflictSettlement.newBuilder().setIdempotencyKey(replacementKey)))) {
+                        .setSettleConflict(ConflictSettlement.newBuilder().setIdempotencyKey("not-rebuilt-yet")))) {
             action.setAttribution(Attribution.newBuilder().setActor("operator").setReason("cheque"));
             Result<AdminReply> result = awaitResult(onResult -> operator.requestAction(0, action, onResult));
 

@@ -168,13 +168,13 @@ final class PayoutActions {
             String idempotencyKey,
             Predicate<StoredPayout> isNeeded,
             Function<StoredPayout, AdminResult.Builder> describeResult) {
+        StoredPayout before = state.findPayout(idempotencyKey);
         // A write-off states that no replacement is paid, which an unsettled contradiction may still disprove.
         Optional<String> cause = state.findIncompleteHistoryCause()
-                .filter(_ -> action.hasWriteOffIdempotencyKey() || !state.isHistoryComplete());
+                .filter(_ -> action.hasWriteOffIdempotencyKey() || (before == null && !state.isHistoryComplete()));
         if (cause.isPresent()) {
             return () -> createIncompleteHistoryRefusal(cause.get());
         }
-        StoredPayout before = state.findPayout(idempotencyKey);
         if (before == null) {
             return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");
         }
