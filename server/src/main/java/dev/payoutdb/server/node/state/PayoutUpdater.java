@@ -55,9 +55,16 @@ final class PayoutUpdater {
         StoredPayout.Builder payout = openForUpdate(current);
         PayoutSummary before = PayoutSummary.create(payout);
         boolean wasOwed = before.isOwed() && (state.usesRulesOfVersion4() || !PayoutOutcomes.isDisputed(payout));
+        boolean wasPaid = mayWageBePaid(payout);
         change.accept(payout);
-        if (before.isStopped() && state.usesRulesOfVersion4()) {
-            supersedeCancellationIfPaid(payout);
+        if ((wasPaid || mayWageBePaid(payout))
+                && state.usesRulesOfVersion4()
+                && (before.isStopped() || isClosableByPayRun(payout))) {
+            // A wage that was too late is left out of the corrected file, so it is owed again if it fails.
+            payout.setCancellationSuperseded(true);
+            if (payout.getWrittenOffWithPayRun()) {
+                payout.clearWrittenOffBy().clearWrittenOffWithPayRun();
+            }
         }
         setVersion(payout, stamp);
         // A failover changes no payout's result, and must not pay for an entry for each payout of its gap.
@@ -85,11 +92,14 @@ final class PayoutUpdater {
         }
     }
 
-    /** A stopped wage that turns out too late is left out of the corrected file, so it is owed again if it fails. */
-    private static void supersedeCancellationIfPaid(StoredPayout.Builder payout) {
-        if (payout.getReplacesPaidPayout() || PayoutOutcomes.mayBePaid(payout)) {
-            payout.setCancellationSuperseded(true).clearWrittenOffBy().clearWrittenOffWithPayRun();
-        }
+    private static boolean mayWageBePaid(StoredPayoutOrBuilder payout) {
+        return payout.getReplacesPaidPayout() || PayoutOutcomes.mayBePaid(payout);
+    }
+
+    /** Returns whether the cancellation of its pay run has closed {@code payout}, or a repetition could. */
+    private boolean isClosableByPayRun(StoredPayoutOrBuilder payout) {
+        return (payout.hasCancelledBy() ? !payout.getCancelledByKey() : payout.hasResolvedBy())
+                && state.tables.payRuns.findCancellation(payout.getEvidence()) != null;
     }
 
     /** Packs the rows that are unlikely to change again. The caller must hold no mutable row. */

@@ -105,9 +105,12 @@ public final class ReplacementRules {
                 .getNewestKey();
         while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
             StoredPayoutOrBuilder later = state.getPayoutView(key);
-            if (((isOfFormatVersion1 && !mayHaveStayedPaid)
-                            ? state.ledgers.isOfFormatVersion1(later)
-                            : isOfEarlierRules(state, later))
+            boolean isOfSameRelease = isOfFormatVersion1 && !mayHaveStayedPaid
+                    ? state.ledgers.isOfFormatVersion1(later)
+                    : isOfEarlierRules(state, later);
+            // A rebuilt payout has the epoch of the restore, whichever release sent it.
+            boolean isRebuilt = later.getEvidence().getForcedLedgerEpoch() != 0;
+            if ((isOfSameRelease || isRebuilt)
                     && later.getEvidence().getReplaces().isEmpty()) {
                 return true;
             }

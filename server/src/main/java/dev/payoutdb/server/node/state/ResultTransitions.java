@@ -113,11 +113,13 @@ final class ResultTransitions {
     /** Only a return of all the money of a receipt undoes that receipt. Any other is a conflict. */
     void applyReturn(PayoutReturn returned, RecordStamp stamp) {
         String key = returned.getIdempotencyKey();
-        StoredPayoutOrBuilder payout = state.getPayoutView(key);
         if (!state.usesRulesOfVersion4()) {
-            applyWholeReturn(returned, findConflictIndex(payout, returned.getReturnedReceiptId()), stamp);
+            applyWholeReturn(
+                    returned, findConflictIndex(state.getPayoutView(key), returned.getReturnedReceiptId()), stamp);
             return;
         }
+        removeInvalidReading(returned, stamp);
+        StoredPayoutOrBuilder payout = state.getPayoutView(key);
         int payingIndex = Iterables.indexOf(
                 payout.getConflictingReceiptsList(),
                 conflict -> conflict.getReceiptId().equals(returned.getReturnedReceiptId())
@@ -156,6 +158,22 @@ final class ResultTransitions {
         }
         if (index < 0 || isOfOwnReceipt) {
             applyWholeReturn(returned, -1, stamp);
+        }
+    }
+
+    /** Removes the conflict without an amount that stands for an earlier, invalid reading of {@code returned}. */
+    private void removeInvalidReading(PayoutReturn returned, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(returned.getIdempotencyKey());
+        int index = findConflictIndex(payout, returned.getReceiptId());
+        if (index >= 0
+                && payout.getConflictingReceipts(index).getCurrency().isEmpty()
+                && !returned.getReceiptId().equals(returned.getReturnedReceiptId())) {
+            updateResult(
+                    payout,
+                    stamp,
+                    row -> row.removeConflictingReceipts(index)
+                            .setConflictOpen(row.getConflictOpen()
+                                    && (row.getLateReceipt() || row.getConflictingReceiptsCount() > 0)));
         }
     }
 

@@ -253,6 +253,69 @@ class ReplacementRulesTest {
         assertThat(state.getOwedTotals()).isEmpty();
     }
 
+    @Test
+    void owesAReturnedWageThatWasTooLateAtTheFirstCancellation() {
+        applyReissueInRun();
+        loseAndResolve(state, REISSUE_KEY, PayoutState.CANCELLED);
+        applyReceipt(state, "original", false);
+        cancelRun(REISSUE_KEY);
+
+        applyReturn("original");
+        cancelRun(REISSUE_KEY);
+
+        assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
+    }
+
+    @Test
+    void owesAReturnedWageThatWasPaidLateUnderRelease040() {
+        setRulesVersion(state, 3);
+        applyReissueInRun();
+        cancelRun(REISSUE_KEY);
+        applyReceipt(state, "original", false);
+
+        setRulesVersion(state, 4);
+        applyReturn("original");
+
+        assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
+    }
+
+    @Test
+    void removesTheConflictThatRelease040StoredForAReturn() {
+        setRulesVersion(state, 3);
+        applyPayout(state, "returned", "");
+        applyReceipt(state, "returned", false);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOutcome(BatchOutcome.newBuilder()
+                                .addConflicts(ConflictingReceipt.newBuilder()
+                                        .setIdempotencyKey("returned")
+                                        .setReceiptId("return"))));
+
+        setRulesVersion(state, 4);
+        applyReturn("returned");
+
+        assertThat(state.getPayout("returned").getConflictOpen()).isFalse();
+        assertThat(findRefusal("returned", "corrected")).isEmpty();
+    }
+
+    @Test
+    void refusesAReissueThatARebuiltPayoutMayHaveRepaid() {
+        startEpoch(3);
+        applyPayout(state, "returned", "");
+        applyReceipt(state, "returned", false);
+        startEpoch(4);
+        applyReturn("returned");
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(state.getPayout("returned").getEvidence().toBuilder()
+                                .setIdempotencyKey("repayment")
+                                .setForcedLedgerEpoch(state.getApplied().getEpoch())));
+
+        assertThat(findRefusal("returned", Reissues.deriveKey("returned"))).isPresent();
+    }
+
     private void startEpoch(int rulesVersion) {
         applyRecord(
                 state,

@@ -323,7 +323,9 @@ class WagePropertyTest {
                 assertThat(wasExportedAsTooLate && group == CancellationGroup.STOPPED)
                         .as("seed=%d", seed)
                         .isFalse();
-                wasExportedAsTooLate |= group == CancellationGroup.TOO_LATE;
+                wasExportedAsTooLate |= keys.stream()
+                        .anyMatch(
+                                key -> CancellationGroup.classify(state.getPayout(key)) == CancellationGroup.TOO_LATE);
             }
         }
 

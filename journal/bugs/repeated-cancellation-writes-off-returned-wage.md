@@ -1,0 +1,14 @@
+# A repeated cancellation wrote off a returned wage
+
+**Found by** a model, testing the [fix for returned too-late payouts](returned-too-late-payout-not-owed.md).
+
+**How it showed.** A payout and its reissue were both resolved as cancelled, and the original was then paid. The run's cancellation called the wage too late. After a return, the same
+command wrote the reissue off, and the worker got nothing. A reissue that was stopped under release 0.4.0, and whose original was paid late there, was not owed after a return either.
+
+**Cause.** That fix acted only when a row left `stopped` under this release. The first reissue was never stopped, and the second had left before the upgrade.
+
+**Fix.** Any change to a cancelled run's row supersedes the cancellation if its wage may be paid before or after the change. So the return itself does it, and no migration is needed.
+
+**Cost.** None.
+
+**Tests.** `ReplacementRulesTest.owesAReturnedWageThatWasTooLateAtTheFirstCancellation` and `owesAReturnedWageThatWasPaidLateUnderRelease040`.
