@@ -1,6 +1,8 @@
 package dev.payoutdb.server.node.failover;
 
 import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Restore;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
@@ -8,6 +10,7 @@ import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +33,7 @@ final class RestoreEpochs {
 
     /**
      * Returns whether this node holds a restored backup that should start a new history now. All witnesses must be empty,
-     * apart from the epoch start of an interrupted attempt.
+     * apart from what interrupted attempts have left.
      */
     boolean isBackupDue(List<WitnessStatus> statuses) {
         StateHeaderOrBuilder header = context.getState().getHeader();
@@ -47,10 +50,17 @@ final class RestoreEpochs {
                         && status.getSilenceMs() >= backoffMs + (status.getHeartbeatSeen() ? CONTESTED_DELAY_MS : 0));
     }
 
+    /** An attempt first resets a witness's log to the backup's position, and then appends one epoch start after those of earlier attempts. */
     private boolean isEmpty(WitnessStatus status) {
-        long endPosition = status.getLog().getEndPosition();
-        return endPosition == 0
-                || endPosition == context.getState().getApplied().getPosition() + 1;
+        LogSummary log = status.getLog();
+        LogPoint applied = context.getState().getApplied();
+        long attemptCount = log.getEpochStartsList().stream()
+                .filter(start -> start.getEpoch() > applied.getEpoch())
+                .count();
+        return log.getEndPosition() == 0
+                || ((status.getForcedEpoch() > applied.getEpoch() || status.getEmptySinceReadmission())
+                        && LogSummaries.contains(log, applied)
+                        && log.getEndPosition() == applied.getPosition() + attemptCount);
     }
 
     /** Returns the witnesses for which a restored backup has been waiting. One of another history has no status. */
