@@ -32,8 +32,8 @@ final class AmountHeader {
 
     /** These withdrawn codes are also words or names, so they name a currency only in capitals, and at the end or before a closing bracket. */
     private static final Set<String> AMBIGUOUS_WITHDRAWN_CODES = Set.of(
-            "AFA", "ATS", "BEF", "CSD", "DEM", "ESP", "FIM", "LTL", "LVL", "MTL", "PTE", "ROL", "SDD", "SIT", "STD",
-            "TPE", "USS", "YUM");
+            "AFA", "ATS", "BEF", "CSD", "DEM", "ESP", "FIM", "GRD", "LTL", "LVL", "MRO", "MTL", "PTE", "ROL", "SDD",
+            "SIT", "STD", "TPE", "USS", "YUM");
 
     /** In a header, the code of the Andorran peseta is always the payroll vendor. */
     private static final String VENDOR_CODE = "ADP";
@@ -46,6 +46,9 @@ final class AmountHeader {
     private final String text;
     private final List<String> symbols;
     private final List<Currency> currencies;
+
+    /** Above amounts in MRU, which replaced it at 10 to 1, the word MRO is a currency in any position. */
+    private final boolean hasMroWord;
 
     AmountHeader(CsvInput input) {
         text = input.getHeaderText("amount").strip();
@@ -65,6 +68,7 @@ final class AmountHeader {
                                 .map(word -> SYMBOLS_BY_NAME.get(word.toLowerCase(Locale.ROOT)))
                                 .filter(Objects::nonNull))
                 .toList();
+        hasMroWord = words.stream().anyMatch("MRO"::equalsIgnoreCase);
         currencies = Currency.getAvailableCurrencies().stream()
                 .filter(currency -> hasCode(text, words, currency))
                 .toList();
@@ -116,6 +120,9 @@ final class AmountHeader {
 
     void checkCurrency(Currency currency) throws InvalidRowException {
         if ((!currencies.isEmpty() && !currencies.contains(currency))
+                || (currencies.isEmpty()
+                        && hasMroWord
+                        && currency.getCurrencyCode().equals("MRU"))
                 || (!symbols.isEmpty() && symbols.stream().noneMatch(symbol -> isSymbolOf(currency, symbol)))) {
             throw new InvalidRowException(
                     "currency is %s, but the amount's header \"%s\" names another currency".formatted(currency, text));

@@ -196,7 +196,7 @@ final class ControlTotals {
         } else if (BANK_NUMBER_COLUMNS.contains(column)) {
             mayBeCut = !isWholeBankNumber(column, request.destination());
         } else {
-            mayBeCut = (column.equals("account_id") || keyColumns.contains(column))
+            mayBeCut = (column.equals("account_id") || column.equals("replaces") || keyColumns.contains(column))
                     && cell.length() < maxCellLengths[index];
         }
         if (mayBeCut) {

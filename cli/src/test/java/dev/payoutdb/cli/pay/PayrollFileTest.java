@@ -272,6 +272,21 @@ class PayrollFileTest {
     }
 
     @Test
+    void refusesFileCutBeforeLastReplacesCell() throws IOException {
+        String text = """
+                idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name,replaces
+                repair-w1,w1,5.00,USD,011000015,123,A,jan:w1
+                repair-w2,w2,6.00,USD,011000015,124,B,""";
+        assertThat(runDryRun(text, "--expect-count=2", "--expect-total=11.00")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("may be truncated");
+        runDryRun(text + "jan:w2").expectExit(0);
+        runDryRun(text + "\n").expectExit(0);
+        runDryRun(text.replace("jan:w1", "")).expectExit(0);
+    }
+
+    @Test
     void readsMappedColumnsAndIbanWithoutRoutingNumber() throws IOException {
         String text = "Employee,Amount,Net Pay,currency,IBAN,holder_name\nw1,99,71.50,EUR,DE89370400440532013000,A\n";
         assertThat(runDryRun(
@@ -485,6 +500,10 @@ class PayrollFileTest {
         "ATS Net Pay,0",
         "ACME PTE LTD NET PAY,0",
         "Netto mtl,0",
+        "Grd Total,0",
+        "MRO Net Pay,0",
+        "Net (GRD),5",
+        "Net MRO,5",
         "Net (BGN),5",
         "HRK Net,5",
         "net_pay_sll,5",
@@ -508,13 +527,16 @@ class PayrollFileTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0", "￥,JPY,0"})
+    void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
+        runDryRun(
+                        PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),
+                        "--pay-run=jan")
+                .expectExit(expectedExitCode);
+    }
+
+    @ParameterizedTest
     @CsvSource({
-        "€,SEK,5",
-        "$,CHF,5",
-        "£,PLN,5",
-        "$,CLP,0",
-        "₱,PHP,0",
-        "￥,JPY,0",
         "₨,EUR,5",
         "₨,PKR,0",
         "₨,INR,0",
@@ -523,9 +545,11 @@ class PayrollFileTest {
         "﷼,SAR,0",
         "BGN,EUR,5",
         "SLL,SLE,5",
-        "SLE,SLE,0"
+        "SLE,SLE,0",
+        "mro net,MRU,5",
+        "mru net,MRU,0"
     })
-    void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
+    void checksSymbolInMappedAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
         runDryRun(
                         PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),
                         "--pay-run=jan",
