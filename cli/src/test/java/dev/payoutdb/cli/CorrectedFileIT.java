@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A corrected file repeats no row for which the cancellation of its run was too late. A row here is a key, an account and an amount. */
 class CorrectedFileIT extends AbstractCommandTest {
@@ -34,7 +36,74 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkPartlyCorrectedRun,
                 this::checkTwoCancelledRuns,
                 this::checkCancellationsInTwoPeriods,
-                this::checkKeptKeyOfStoppedRow);
+                this::checkKeptKeyOfStoppedRow,
+                this::checkReplacedAmountOfStoppedChain,
+                this::checkTooLateRowWithLaterPayouts,
+                this::checkRefusalAfterLinkedCorrection);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a stopped account in the file extends the history that is compared",
+            withExceptions = AssertionError.class)
+    void refusesTooLateRowWithLaterPayoutsInFileWithoutStoppedAccount() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRunBeforeExpenses();
+        assertRefusal("fixed-t1,t1,9.50\n", "wrong-t1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The next period's file equals a corrected file that repeats the replaced rows",
+            withExceptions = AssertionError.class)
+    void paysNextPeriodAfterLinkedCorrectionOfFewRows() throws IOException {
+        startCluster(createOptions(), "east");
+        replaceOneOfThreeStoppedRows();
+        runCommand(0, "pay", writePayroll("next-u1,u1,9.50\n"));
+    }
+
+    private void checkReplacedAmountOfStoppedChain() throws IOException {
+        client.openSession().submitPayout(createRequest("s", "salary-s", 950, null));
+        awaitSettlement("s");
+        submitCancelledPayout(createRequest("s", "bonus-s", 950, null));
+        runWhilePaused(() -> {
+            client.openSession().submitPayout(createRequest("s", "repair-s", 975, "bonus-s"));
+            runCommand(4, "pay-run", "cancel", "s", "--reason=test", "--yes");
+        });
+        assertRefusal("fixed-salary-s,s,9.50\nfixed-bonus-s,s,9.75\n", "salary-s");
+        runCommand(0, "pay", writePayroll("fixed-bonus-s,s,9.75\n"));
+    }
+
+    private void checkTooLateRowWithLaterPayouts() throws IOException {
+        cancelRunBeforeExpenses();
+        assertRefusal("fixed-t1,t1,9.50\nfixed-t2,t2,9.75\n", "wrong-t1");
+        runCommand(0, "pay", writePayroll("fixed-t2,t2,9.75\n"));
+        runCommand(0, "pay", writePayroll("next-t1,t1,9.50\nnext-t2,t2,9.75\n"));
+    }
+
+    private void cancelRunBeforeExpenses() throws IOException {
+        cancelRun("t", "wrong-t1,t1,9.50\n", "wrong-t2,t2,9.50\n");
+        client.openSession()
+                .submitPayouts(IntStream.range(0, 40)
+                        .mapToObj(index -> createRequest("t1", "expense-" + index, 100, null))
+                        .toList())
+                .forEach(Result::getOrThrow);
+    }
+
+    private void checkRefusalAfterLinkedCorrection() throws IOException {
+        replaceOneOfThreeStoppedRows();
+        assertThat(runCommand(5, "pay", writePayroll("fixed-u1,u1,9.50\nfixed-u2,u2,9.50\n"))
+                        .errorOutput())
+                .contains(
+                        "what the key repair-u1 has paid",
+                        "replaces a payout of the cancelled pay run u",
+                        "next period")
+                .doesNotContain("has not stopped it");
+    }
+
+    private void replaceOneOfThreeStoppedRows() throws IOException {
+        cancelRun("u", "wrong-u0,u0,9.50\n", "wrong-u1,u1,9.50\nwrong-u2,u2,9.50\nwrong-u3,u3,9.50\n");
+        client.openSession().submitPayout(createRequest("u1", "repair-u1", 950, "wrong-u1"));
     }
 
     private void checkRerunWithoutPayRun() throws IOException {

@@ -20,6 +20,9 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
             "{\"error\": {\"status\": 503, \"code\": \"shard_unavailable\", \"detail\": \"down\"}}";
     static final String NOT_FOUND = "{\"error\": {\"status\": 404, \"code\": \"not_found\", \"detail\": \"absent\"}}";
 
+    /** As any item's reply, it makes a proxy answer the whole request with 429 and {@code Retry-After: 2}. */
+    static final String THROTTLED = "<throttled>";
+
     /** Every other request is answered as for a manifest that has all keys. */
     private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
 
@@ -52,6 +55,11 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
                         .collect(Collectors.joining(",", "{\"results\": [", "]}"));
         byte[] body = reply.getBytes(StandardCharsets.UTF_8);
         try (exchange) {
+            if (reply.contains(THROTTLED)) {
+                exchange.getResponseHeaders().add("Retry-After", "2");
+                exchange.sendResponseHeaders(429, -1);
+                return;
+            }
             exchange.getResponseHeaders()
                     .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
             exchange.sendResponseHeaders(200, body.length);

@@ -56,6 +56,57 @@ class UnansweredCheckTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"60,5", "0,6"})
+    void sendsNoRowBeforeThrottledFileCheckCompletes(int retryTimeoutSeconds, int expectedExitCode) throws IOException {
+        CommandRun run = repeatFileWithoutKeyColumn(ScriptedRouter.THROTTLED, retryTimeoutSeconds);
+
+        assertThat(writeCount).hasValue(0);
+        run.expectExit(expectedExitCode);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Only the first 1,000 rows are compared with their ignored cells, and the others do not wait for them",
+            withExceptions = AssertionError.class)
+    void sendsNoRowWithIgnoredKeyColumnAfterUnavailableSample() throws IOException {
+        repeatFileWithoutKeyColumn(ScriptedRouter.UNAVAILABLE, 60);
+
+        assertThat(writeCount).hasValue(0);
+    }
+
+    /** Every row is paid under its {@code batch_line}. The first lookup of each of the first 1,000 accounts gets {@code firstReply}. */
+    private CommandRun repeatFileWithoutKeyColumn(String firstReply, int retryTimeoutSeconds) throws IOException {
+        // The proxy throttles only one request.
+        boolean isThrottled = firstReply.equals(ScriptedRouter.THROTTLED);
+        Path path = Files.writeString(
+                directory.resolve("payroll.csv"),
+                "batch_line,account_id,amount,currency,routing_number,account_number,holder_name\n"
+                        + IntStream.range(0, 1_050)
+                                .mapToObj("wage-w%1$d,w%1$d,1.00,USD,011000015,123,Ann\n"::formatted)
+                                .collect(Collectors.joining()));
+        ScriptedRouter router = new ScriptedRouter(directory, (endpoint, item) -> switch (endpoint) {
+            case "/v1/account-key-lookups" ->
+                item.asText().matches("w\\d{1,3}") && readItems.add(isThrottled ? "" : item.asText())
+                        ? firstReply
+                        : "{\"idempotency_keys\": [\"wage-%s\"]}".formatted(item.asText());
+            case "/v1/payout-lookups" ->
+                item.asText().startsWith("wage-")
+                        ? PAYOUT.formatted(item.asText(), "\"state\": \"paid\"")
+                        : ScriptedRouter.NOT_FOUND;
+            default -> refuseWrite();
+        });
+        return router.runCommand("pay", path.toString(), "--pay-run=january", "--retry-timeout=" + retryTimeoutSeconds);
+    }
+
+    @Test
+    void waitsForUnavailableSpellingIfLaterBatchHasKnownAccount() throws IOException {
+        payNewAccounts(1_100, "W1050", "w0");
+
+        assertThat(writeCount).hasValue(1_100);
+    }
+
+    @ParameterizedTest
     @CsvSource({"X5,x5", "x5,X5", "644,acme-00644"})
     void paysNoNewAccountWhileAnotherSpellingIsUnavailable(String accountId, String unavailableItem)
             throws IOException {
@@ -98,6 +149,11 @@ class UnansweredCheckTest {
 
     /** The lower-case spelling of the last account is unavailable. Of the others, only {@code knownAccountId} has a payout. */
     private void payNewAccounts(int checkedRowCount, String knownAccountId) throws IOException {
+        payNewAccounts(checkedRowCount, knownAccountId, "w" + checkedRowCount);
+    }
+
+    private void payNewAccounts(int checkedRowCount, String knownAccountId, String unavailableAccountId)
+            throws IOException {
         Path path = Files.writeString(
                 directory.resolve("payroll.csv"),
                 "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
@@ -112,7 +168,7 @@ class UnansweredCheckTest {
             } else if (item.asText().equals("earlier")) {
                 return PAYOUT.formatted("earlier", "\"state\": \"paid\"");
             }
-            return item.asText().equals("w" + checkedRowCount) ? ScriptedRouter.UNAVAILABLE : ScriptedRouter.NOT_FOUND;
+            return item.asText().equals(unavailableAccountId) ? ScriptedRouter.UNAVAILABLE : ScriptedRouter.NOT_FOUND;
         });
 
         router.runCommand("pay", path.toString(), "--retry-timeout=0");

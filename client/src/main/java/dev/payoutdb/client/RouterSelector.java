@@ -103,10 +103,11 @@ final class RouterSelector {
         router.setRefusalTime(isRead, isRefusal ? nanoClock.getAsLong() : null);
     }
 
-    /** Avoids the URL at {@code index} for {@code delay}, and returns the time until any URL may be tried. */
+    /** Avoids the URL at {@code index} for at least {@code delay}, and returns the time until any URL may be tried. */
     synchronized Duration recordDelay(int index, Duration delay) {
         long nowNanos = nanoClock.getAsLong();
-        routers.get(index).delayedUntilNanos = nowNanos + delay.toNanos();
+        RouterState delayedRouter = routers.get(index);
+        delayedRouter.delayedUntilNanos = nowNanos + Math.max(delay.toNanos(), delayedRouter.getDelayNanos(nowNanos));
         return Duration.ofNanos(routers.stream()
                 .mapToLong(router -> router.getDelayNanos(nowNanos))
                 .min()

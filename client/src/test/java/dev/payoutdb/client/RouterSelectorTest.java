@@ -32,6 +32,15 @@ class RouterSelectorTest {
     }
 
     @Test
+    void keepsLongerDelayAfterConcurrentReply() {
+        selector.recordDelay(0, Duration.ofSeconds(5));
+        selector.recordDelay(0, Duration.ZERO);
+        assertThat(selector.getDelay(0)).isGreaterThan(Duration.ofSeconds(4));
+        nowNanos += Duration.ofSeconds(5).toNanos();
+        assertThat(selector.getDelay(0)).isZero();
+    }
+
+    @Test
     void alternatesWhileAllRoutersRefuse() {
         for (int attempt = 0; attempt < 6; attempt++) {
             assertThat(selector.selectRouter(WRITE)).isEqualTo(attempt % 2);

@@ -50,6 +50,9 @@ final class CancelledRuns {
     private final @Nullable String payRun;
     private final Map<String, Optional<OpenRun>> openRunsById = new ConcurrentHashMap<>();
 
+    /** The uncorrected runs that have a cancelled payout to an account of the file. */
+    private final Set<String> stoppedRunIds = ConcurrentHashMap.newKeySet();
+
     /** The file's keys that pay an account's stopped wages of one amount, by the key of the newest of those. */
     private final Map<String, Set<String>> fileKeysByStoppedKey = new ConcurrentHashMap<>();
 
@@ -83,8 +86,7 @@ final class CancelledRuns {
     TooLatePayout findRepeatedPayout(
             PayoutdbClient client, PayoutRequest request, List<PayoutRequest> newRequests, List<Payout> history) {
         List<PayoutChain> equalChains = PayoutChain.groupPayouts(history).stream()
-                .filter(chain -> chain.hasPayout(payout -> payout.amountMinor() == request.amountMinor()
-                        && payout.currency().equals(request.currency())))
+                .filter(chain -> chain.hasPayout(payout -> hasEqualAmount(payout, request)))
                 .toList();
         Set<String> checkedRunIds = new HashSet<>();
         for (PayoutChain chain : equalChains) {
@@ -123,6 +125,8 @@ final class CancelledRuns {
         // The stopped replacement of an earlier run's wage is repeated with replaces, so it accounts for no new row.
         List<Payout> stoppedPayouts = runChains.stream()
                 .filter(chain -> chain.streamEffectivePayouts().allMatch(payout -> isStopped(payout, run.summary())))
+                // A chain accounts for one row, so its replaced amounts do not count.
+                .filter(chain -> hasEqualAmount(chain.payouts().getLast(), request))
                 .map(chain -> chain.payouts().getFirst())
                 .filter(payout -> runId.equals(payout.payRunId()))
                 .toList();
@@ -154,6 +158,34 @@ final class CancelledRuns {
                 .findFirst()
                 .map(payout -> new TooLatePayout(payout, runId))
                 .orElse(null);
+    }
+
+    private static boolean hasEqualAmount(Payout payout, PayoutRequest request) {
+        return payout.amountMinor() == request.amountMinor()
+                && payout.currency().equals(request.currency());
+    }
+
+    /** Records the uncorrected runs that have a cancelled payout in {@code history}. It throws if such a run cannot be read. */
+    void recordStoppedRuns(PayoutdbClient client, List<Payout> history) {
+        for (Payout payout : history) {
+            String runId = payout.payRunId();
+            if (payout.state() == PayoutState.CANCELLED
+                    && runId != null
+                    && !runId.equals(payRun)
+                    && openRunsById
+                            .computeIfAbsent(runId, _ -> readOpenRun(client, runId))
+                            .filter(OpenRun::hasStoppedPayouts)
+                            .isPresent()) {
+                stoppedRunIds.add(runId);
+            }
+        }
+    }
+
+    /** Returns whether {@code history}, newest first, extends past its account's payouts in every recorded run. */
+    boolean coversStoppedRuns(List<Payout> history) {
+        return stoppedRunIds.stream()
+                .allMatch(runId -> history.stream().anyMatch(payout -> runId.equals(payout.payRunId()))
+                        && !runId.equals(history.getLast().payRunId()));
     }
 
     /** Returns each account's payouts in the order of its keys. It needs only the accounts' shards, and throws without one. */

@@ -29,8 +29,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -57,6 +57,10 @@ final class EarlierPayments {
     /** This many fully checked rows of new accounts, and no known account, identify a first payroll. */
     private static final int MIN_NEW_ACCOUNT_ROW_COUNT = 100;
 
+    /** An account's newest payouts that are searched for a too-late wage, in a file that may correct a cancelled run. */
+    private static final int CORRECTION_HISTORY_LENGTH = 100;
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int LONG_HISTORY_LENGTH = 2_000;
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENT_BATCH_COUNT = 12;
@@ -79,6 +83,9 @@ final class EarlierPayments {
     private volatile boolean hasSamplePassed;
     private volatile boolean hasRefusedRow;
     private volatile boolean hasStoredRow;
+
+    /** Whether every row has been looked up once. Until then, a later row may still set {@link #hasKnownAccount}. */
+    private volatile boolean isFileCheckComplete;
 
     /** Whether an account of the file has a payout, under any spelling. */
     private volatile boolean hasKnownAccount;
@@ -145,8 +152,11 @@ final class EarlierPayments {
     /**
      * Adds the invalid rows to {@code problems}. Without a {@code client}, it assumes that no payout is stored. A row whose shard does
      * not answer stays unchecked, so that it holds back no other shard's rows.
+     *
+     * @return null, or the error if no router has answered for {@code retryTimeout}. No row may then be submitted.
      */
-    void checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems)
+    @Nullable
+    Problem checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems, Duration retryTimeout)
             throws IOException, InterruptedException {
         if (client != null && !allowsRepeatedWages) {
             cancelledRuns.setFileKeys(
@@ -156,16 +166,10 @@ final class EarlierPayments {
                     uncheckedRowNumbers.cardinality());
         }
         payroll.rewindRows();
-        AtomicBoolean isUnreachable = new AtomicBoolean();
+        AtomicReference<@Nullable Problem> stopCause = new AtomicReference<>();
         Tasks.BatchProcessor<PayrollRow> checker = rows -> {
-            Map<Long, Problem> errors = client == null ? Map.of() : checkRows(client, rows);
-            if (client != null && errors.values().stream().anyMatch(Problem::isUnanswered)) {
-                // The client now prefers another router.
-                errors = checkRows(client, rows);
-                if (errors.values().stream().anyMatch(Problem::isUnanswered)) {
-                    isUnreachable.set(true);
-                }
-            }
+            Map<Long, Problem> errors = client == null ? Map.of() : checkRowsWithRetries(client, rows, retryTimeout);
+            errors.values().stream().filter(Problem::isUnanswered).findAny().ifPresent(stopCause::set);
             for (PayrollRow row : rows) {
                 Problem error = errors.get(row.rowNumber());
                 String cause = client == null
@@ -179,7 +183,28 @@ final class EarlierPayments {
         };
         checker.processBatch(payroll.readRows(SAMPLE_ROW_COUNT));
         Tasks.processBatches(
-                () -> isUnreachable.get() ? List.of() : payroll.readRows(BATCH_SIZE), CONCURRENT_BATCH_COUNT, checker);
+                () -> stopCause.get() != null ? List.of() : payroll.readRows(BATCH_SIZE),
+                CONCURRENT_BATCH_COUNT,
+                checker);
+        isFileCheckComplete = stopCause.get() == null;
+        return stopCause.get();
+    }
+
+    /** Repeats an unanswered check for {@code retryTimeout}. The first retry is immediate, because the client then prefers another router. */
+    private Map<Long, Problem> checkRowsWithRetries(PayoutdbClient client, List<PayrollRow> rows, Duration retryTimeout)
+            throws InterruptedException {
+        Map<Long, Problem> errors = checkRows(client, rows);
+        long startedAtNanos = System.nanoTime();
+        for (int retryCount = 0; errors.values().stream().anyMatch(Problem::isUnanswered); retryCount++) {
+            if (retryCount > 0) {
+                if (System.nanoTime() - startedAtNanos >= retryTimeout.toNanos()) {
+                    break;
+                }
+                Thread.sleep(RETRY_DELAY);
+            }
+            errors = checkRows(client, rows);
+        }
+        return errors;
     }
 
     /** Checks those {@code rows} that have not passed yet. Returns, by row number, why a row is invalid or could not be checked. */
@@ -188,7 +213,7 @@ final class EarlierPayments {
         List<PayrollRow> uncheckedRows = selectUncheckedRows(rows);
         List<PayrollRow> comparedRows =
                 uncheckedRows.stream().filter(EarlierPayments::needsHistory).toList();
-        Map<String, List<String>> histories = readHistories(client, comparedRows, errors);
+        Map<String, List<String>> histories = readHistories(client, comparedRows, this::selectHistoryLength, errors);
         List<PayrollRow> newRows = new ArrayList<>();
         for (PayrollRow row : comparedRows) {
             List<String> history = histories.get(row.request().accountId());
@@ -235,7 +260,7 @@ final class EarlierPayments {
                 newAccountRowCount.incrementAndGet();
             }
         }
-        if (newAccountRowCount.get() < MIN_NEW_ACCOUNT_ROW_COUNT || hasKnownAccount) {
+        if (!isFileCheckComplete || newAccountRowCount.get() < MIN_NEW_ACCOUNT_ROW_COUNT || hasKnownAccount) {
             spellingErrors.forEach(errors::putIfAbsent);
         }
     }
@@ -273,10 +298,13 @@ final class EarlierPayments {
 
     /** Returns the newest keys of each account of {@code rows}. The rows of an account that cannot be read get an error instead. */
     private Map<String, List<String>> readHistories(
-            PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
+            PayoutdbClient client,
+            List<PayrollRow> rows,
+            Function<List<PayrollRow>, Integer> lengthSelector,
+            Map<Long, Problem> errors) {
         Map<String, List<String>> histories = new HashMap<>();
         groupByAccount(rows).stream()
-                .collect(Collectors.groupingBy(this::selectHistoryLength))
+                .collect(Collectors.groupingBy(lengthSelector))
                 .forEach((length, accounts) -> {
                     List<String> accountIds = accounts.stream()
                             .map(accountRows -> accountRows.getFirst().request().accountId())
@@ -334,6 +362,24 @@ final class EarlierPayments {
         }
         try {
             Map<String, List<Payout>> payoutsByAccount = CancelledRuns.readPayouts(client, keysByAccount);
+            payoutsByAccount.values().forEach(history -> cancelledRuns.recordStoppedRuns(client, history));
+            List<PayrollRow> uncoveredRows = new ArrayList<>();
+            for (List<PayrollRow> accountRows : accounts) {
+                List<Payout> history = payoutsByAccount.getOrDefault(
+                        accountRows.getFirst().request().accountId(), List.of());
+                if (history.size() >= SHORT_HISTORY_LENGTH + 2 * accountRows.size()
+                        && !cancelledRuns.coversStoppedRuns(history)) {
+                    uncoveredRows.addAll(accountRows);
+                }
+            }
+            payoutsByAccount.putAll(CancelledRuns.readPayouts(
+                    client,
+                    readHistories(
+                            client,
+                            uncoveredRows,
+                            accountRows ->
+                                    Math.min(CORRECTION_HISTORY_LENGTH + 2 * accountRows.size(), Listing.MAX_PAGE_SIZE),
+                            errors)));
             for (List<PayrollRow> accountRows : accounts) {
                 List<PayoutRequest> requests =
                         accountRows.stream().map(PayrollRow::request).toList();
@@ -504,10 +550,14 @@ final class EarlierPayments {
 
     private static Problem createCancelledRunRefusal(PayrollRow row, CancelledRuns.TooLatePayout tooLate) {
         Payout payout = tooLate.payout();
+        String advice = payout.replaces() == null
+                ? " That has the same account and amount, and the cancellation of the pay run %s has not stopped it. Remove the row. If it is another wage, pass --allow-repeated-wages."
+                        .formatted(tooLate.runId())
+                : " That replaces a payout of the cancelled pay run %s, or is a replacement in it, for the same account and amount. If the row is that wage, remove it. If it is another wage, such as the next period's, pass --allow-repeated-wages."
+                        .formatted(tooLate.runId());
         return createRefusal(
                 describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
-                        + " That has the same account and amount, and the cancellation of the pay run %s has not stopped it. Remove the row. If it is another wage, pass --allow-repeated-wages."
-                                .formatted(tooLate.runId()));
+                        + advice);
     }
 
     static boolean hasFailed(Payout payout) {

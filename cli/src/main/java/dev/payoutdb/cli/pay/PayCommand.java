@@ -163,8 +163,12 @@ public final class PayCommand extends ClientCommand {
         if (client != null && options.payRun != null && problems.getCount() == 0) {
             receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::getManifestStatus);
         }
-        payroll.getEarlierPayments().checkFile(client, payroll, problems);
+        Problem checkError = payroll.getEarlierPayments()
+                .checkFile(client, payroll, problems, problems.getCount() == 0 ? getRetryTimeout() : Duration.ZERO);
         if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
+            if (checkError != null) {
+                throw PayoutdbException.create(checkError);
+            }
             try (PayoutdbClient retryingClient = new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()))) {
                 registerKeys(retryingClient, options.payRun, payroll, problems);
             }
@@ -183,7 +187,7 @@ public final class PayCommand extends ClientCommand {
             return ExitCodes.OK;
         }
         try (RowResults results = new RowResults(problems)) {
-            return sendPayroll(payroll, problems, results, client, clientOptions, receiptLogWait, terminal);
+            return sendPayroll(payroll, problems, results, client, clientOptions, receiptLogWait, checkError, terminal);
         }
     }
 
@@ -194,18 +198,22 @@ public final class PayCommand extends ClientCommand {
             PayoutdbClient client,
             ClientOptions clientOptions,
             ReceiptLogWait receiptLogWait,
+            @Nullable Problem checkError,
             Terminal terminal)
             throws IOException, InterruptedException {
         payroll.rewindRows();
         Problem stopCause;
         try (Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
-            stopCause = new PayrollSender(
-                            rows -> submitRows(client, payroll.getEarlierPayments(), rows),
-                            results,
-                            getRetryTimeout(),
-                            receiptLogWait,
-                            progress)
-                    .sendPayroll(payroll, batchSize, concurrency);
+            PayrollSender sender = new PayrollSender(
+                    rows -> submitRows(client, payroll.getEarlierPayments(), rows),
+                    results,
+                    getRetryTimeout(),
+                    receiptLogWait,
+                    progress);
+            if (checkError != null) {
+                sender.setStopCause(checkError);
+            }
+            stopCause = sender.sendPayroll(payroll, batchSize, concurrency);
             results.followReplacements(client.openSession().withMaxStaleness(Duration.ZERO)::lookUpPayouts);
         }
         checkState(

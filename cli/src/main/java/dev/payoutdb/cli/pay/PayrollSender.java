@@ -56,6 +56,11 @@ final class PayrollSender {
         this.progress = progress;
     }
 
+    /** Makes {@link #sendPayroll} report every row as not committed because of {@code cause}, without an attempt. */
+    void setStopCause(Problem cause) {
+        stopCause = cause;
+    }
+
     /** Returns the error that left rows unsent or unknown, or null if there is none. */
     @Nullable
     Problem sendPayroll(Payroll payroll, int batchSize, int concurrency) throws IOException, InterruptedException {
