@@ -105,7 +105,7 @@ public final class ReplacementRules {
                 .getNewestKey();
         while (!key.equals(payout.getEvidence().getIdempotencyKey())) {
             StoredPayoutOrBuilder later = state.getPayoutView(key);
-            boolean isOfSameRelease = isOfFormatVersion1 && !mayHaveStayedPaid
+            boolean isOfSameRelease = (isOfFormatVersion1 && !mayHaveStayedPaid)
                     ? state.ledgers.isOfFormatVersion1(later)
                     : isOfEarlierRules(state, later);
             // A rebuilt payout has the epoch of the restore, whichever release sent it.
