@@ -9,6 +9,8 @@ command wrote the reissue off, and the worker got nothing. A reissue that was st
 
 **Fix.** Any change to a cancelled run's row supersedes the cancellation if its wage may be paid before or after the change. So the return itself does it, and no migration is needed.
 
-**Cost.** None.
+A second model then lost the cancellation in a restore, so that the return preceded it. A resolved row is therefore marked even if its run is not cancelled yet.
+
+**Cost.** Such a row is `undecided` at a first cancellation too, until an operator replaces it or writes it off.
 
 **Tests.** `ReplacementRulesTest.owesAReturnedWageThatWasTooLateAtTheFirstCancellation` and `owesAReturnedWageThatWasPaidLateUnderRelease040`.

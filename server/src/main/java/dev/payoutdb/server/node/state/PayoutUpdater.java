@@ -96,10 +96,11 @@ final class PayoutUpdater {
         return payout.getReplacesPaidPayout() || PayoutOutcomes.mayBePaid(payout);
     }
 
-    /** Returns whether the cancellation of its pay run has closed {@code payout}, or a repetition could. */
+    /** Returns whether the cancellation of its pay run has closed {@code payout}, or one that a restore has lost could. */
     private boolean isClosableByPayRun(StoredPayoutOrBuilder payout) {
-        return (payout.hasCancelledBy() ? !payout.getCancelledByKey() : payout.hasResolvedBy())
-                && state.tables.payRuns.findCancellation(payout.getEvidence()) != null;
+        return payout.hasCancelledBy()
+                ? (!payout.getCancelledByKey() && state.tables.payRuns.findCancellation(payout.getEvidence()) != null)
+                : payout.hasResolvedBy();
     }
 
     /** Packs the rows that are unlikely to change again. The caller must hold no mutable row. */

@@ -119,7 +119,11 @@ public final class ReplacementRules {
         return false;
     }
 
+    /** Includes a payout that the restore of an earlier release's backup has rebuilt. */
     static boolean isOfEarlierRules(ShardState state, StoredPayoutOrBuilder payout) {
-        return PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()));
+        long forcedEpoch = payout.getEvidence().getForcedLedgerEpoch();
+        Ledger forced = forcedEpoch == 0 ? null : state.ledgers.find(forcedEpoch);
+        return PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
+                || (forced != null && PayoutReturns.followsEarlierRules(state.ledgers, forced));
     }
 }

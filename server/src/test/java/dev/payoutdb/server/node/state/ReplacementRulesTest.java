@@ -253,12 +253,15 @@ class ReplacementRulesTest {
         assertThat(state.getOwedTotals()).isEmpty();
     }
 
-    @Test
-    void owesAReturnedWageThatWasTooLateAtTheFirstCancellation() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void owesAReturnedWageThatWasTooLateAtTheFirstCancellation(boolean isCancellationLost) {
         applyReissueInRun();
         loseAndResolve(state, REISSUE_KEY, PayoutState.CANCELLED);
         applyReceipt(state, "original", false);
-        cancelRun(REISSUE_KEY);
+        if (!isCancellationLost) {
+            cancelRun(REISSUE_KEY);
+        }
 
         applyReturn("original");
         cancelRun(REISSUE_KEY);
@@ -314,6 +317,25 @@ class ReplacementRulesTest {
                                 .setForcedLedgerEpoch(state.getApplied().getEpoch())));
 
         assertThat(findRefusal("returned", Reissues.deriveKey("returned"))).isPresent();
+    }
+
+    @Test
+    void refusesAReissueOfARebuiltPayoutThatRelease040MayHaveRepaid() {
+        startEpoch(3);
+        startEpoch(4);
+        for (String key : List.of("returned", "repayment")) {
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setPayout(state.getPayout("original").getEvidence().toBuilder()
+                                    .setIdempotencyKey(key)
+                                    .setForcedLedgerEpoch(state.getApplied().getEpoch())));
+            applyReceipt(state, key, false);
+        }
+        applyReturn("returned");
+
+        assertThat(findRefusal("returned", Reissues.deriveKey("returned")).orElse(""))
+                .contains("0.4.0");
     }
 
     private void startEpoch(int rulesVersion) {
