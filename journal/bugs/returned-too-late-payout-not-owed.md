@@ -14,3 +14,4 @@ The shard cannot tell the two orders apart, and a wage that is wrongly listed as
 makes that write-off. In return, the test checks after every step that no row moves from too late to stopped.
 
 **Test.** `ReplacementRulesTest.owesAStoppedWageThatWasPaidLateAndThenReturned`.
+Seed 12004486 reached the same order of events, and failed because `PayRunAudit` still had the faulty rule. It now expects such a row to be owed, if the chain's receipts show an earlier payment.

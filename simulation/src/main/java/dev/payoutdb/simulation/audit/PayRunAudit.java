@@ -65,19 +65,23 @@ final class PayRunAudit {
         if (isOpen(payout)) {
             return true;
         }
+        boolean hadPayment = false;
         for (StoredPayout member = payout;
                 member != null;
                 member = payoutsByKey.get(member.getEvidence().getReplaces())) {
             if (member.getState() == PayoutState.PAID) {
                 return false;
             }
+            hadPayment |= member.hasBankReturn()
+                    || member.getConflictingReceiptsList().stream().anyMatch(receipt -> !receipt.getDeclined());
         }
         boolean isCancelledWithheldKey = payout.getResolvedState() == PayoutState.CANCELLED
                 && payout.getConflictingReceiptsList().stream()
                         .anyMatch(receipt -> receipt.getReceiptId().equals("unidentified") && !receipt.getReversed());
+        boolean wasTooLate = hadPayment && payout.getCancellationSuperseded() && !payout.getCancelledByKey();
         return !isCancelledWithheldKey
                 && payout.getReplacedBy().isEmpty()
-                && !payout.hasCancelledBy()
+                && (!payout.hasCancelledBy() || wasTooLate)
                 && !payout.hasWrittenOffBy();
     }
 }
