@@ -45,7 +45,7 @@ time only. A longer limit would miss the target. Other values were not timed.
 
 With the leader in central, the loss of a region needs no election: about 0.1 s instead of 1.5 s. The highest server ID
 wins a tie, but the order of starting usually decides. So any other leader steps down when all three are synced and
-nothing has been written for 2 s, at most once a minute.
+nothing has been written for 2 s, at most [three times a minute](bugs/step-down-reelects-the-leader.md).
 
 ## Continuity
 

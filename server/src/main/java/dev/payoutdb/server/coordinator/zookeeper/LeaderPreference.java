@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,11 +18,16 @@ final class LeaderPreference {
     private static final long REQUIRED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** Each election stops writes for most of a second, so an unstable third site must not cause many. */
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** The other members can elect each other before the last member's vote arrives, so a few attempts come sooner. */
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    private static final int ATTEMPTS_PER_INTERVAL = 3;
 
     private final EnsemblePeer peer;
     private long lastZxid;
     private long idleSinceNanos;
     private long notBeforeNanos;
+    private long attemptCount;
 
     LeaderPreference(EnsemblePeer peer, long nowNanos) {
         this.peer = peer;
@@ -42,7 +48,11 @@ final class LeaderPreference {
             idleSinceNanos = nowNanos;
         } else if (nowNanos - idleSinceNanos >= REQUIRED_IDLE_NANOS && nowNanos - notBeforeNanos >= 0) {
             LOG.info("ZooKeeper serverId={} steps down in favor of the last member", peer.getMyId());
-            notBeforeNanos = nowNanos + MIN_INTERVAL_NANOS;
+            attemptCount++;
+            notBeforeNanos =
+                    nowNanos + (attemptCount % ATTEMPTS_PER_INTERVAL == 0 ? MIN_INTERVAL_NANOS : RETRY_INTERVAL_NANOS);
+            // Otherwise it would answer the first votes as the leader, until its next tick, and be followed again.
+            peer.setPeerState(ServerState.LOOKING);
             followers.forEach(LearnerHandler::shutdown);
         }
     }
