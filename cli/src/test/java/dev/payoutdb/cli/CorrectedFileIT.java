@@ -39,6 +39,7 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkKeptKeyOfStoppedRow,
                 this::checkReplacedAmountOfStoppedChain,
                 this::checkTooLateRowWithLaterPayouts,
+                this::checkTooLateRowBeforeLaterPayoutOfItsRun,
                 this::checkRefusalAfterLinkedCorrection);
     }
 
@@ -62,6 +63,16 @@ class CorrectedFileIT extends AbstractCommandTest {
         runCommand(0, "pay", writePayroll("next-u1,u1,9.50\n"));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The check of a run whose stopped rows were never paid has no end",
+            withExceptions = AssertionError.class)
+    void paysEqualRowsLongAfterUncorrectedRun() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRunBeforeExpenses();
+        runCommand(0, "pay", writePayroll("next-t1,t1,9.50\nnext-t2,t2,9.50\n"));
+    }
+
     private void checkReplacedAmountOfStoppedChain() throws IOException {
         client.openSession().submitPayout(createRequest("s", "salary-s", 950, null));
         awaitSettlement("s");
@@ -81,11 +92,27 @@ class CorrectedFileIT extends AbstractCommandTest {
         runCommand(0, "pay", writePayroll("next-t1,t1,9.50\nnext-t2,t2,9.75\n"));
     }
 
+    private void checkTooLateRowBeforeLaterPayoutOfItsRun() throws IOException {
+        runCommand(0, "pay", writePayroll("wrong-v1,v1,9.50\n"), "--pay-run=v", "--wait");
+        submitExpenses("v1");
+        String furtherRows = writePayroll("bonus-v1,v1,2.25\nwrong-v2,v2,9.50\n");
+        runWhilePaused(() -> {
+            runCommand(0, "pay", furtherRows, "--pay-run=v", "--add-rows");
+            runCommand(4, "pay-run", "cancel", "v", "--reason=test", "--yes");
+        });
+        assertRefusal("fixed-v1,v1,9.50\nfixed-v2,v2,9.75\n", "wrong-v1");
+    }
+
     private void cancelRunBeforeExpenses() throws IOException {
         cancelRun("t", "wrong-t1,t1,9.50\n", "wrong-t2,t2,9.50\n");
+        submitExpenses("t1");
+    }
+
+    private void submitExpenses(String accountId) {
         client.openSession()
                 .submitPayouts(IntStream.range(0, 40)
-                        .mapToObj(index -> createRequest("t1", "expense-" + index, 100, null))
+                        .mapToObj(index ->
+                                createRequest(accountId, "expense-%s-%d".formatted(accountId, index), 100, null))
                         .toList())
                 .forEach(Result::getOrThrow);
     }

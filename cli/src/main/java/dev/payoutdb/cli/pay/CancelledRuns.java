@@ -181,11 +181,8 @@ final class CancelledRuns {
         }
     }
 
-    /** Returns whether {@code history}, newest first, extends past its account's payouts in every recorded run. */
-    boolean coversStoppedRuns(List<Payout> history) {
-        return stoppedRunIds.stream()
-                .allMatch(runId -> history.stream().anyMatch(payout -> runId.equals(payout.payRunId()))
-                        && !runId.equals(history.getLast().payRunId()));
+    boolean hasStoppedRun() {
+        return !stoppedRunIds.isEmpty();
     }
 
     /** Returns each account's payouts in the order of its keys. It needs only the accounts' shards, and throws without one. */

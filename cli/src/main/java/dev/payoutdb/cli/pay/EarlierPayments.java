@@ -367,8 +367,7 @@ final class EarlierPayments {
             for (List<PayrollRow> accountRows : accounts) {
                 List<Payout> history = payoutsByAccount.getOrDefault(
                         accountRows.getFirst().request().accountId(), List.of());
-                if (history.size() >= SHORT_HISTORY_LENGTH + 2 * accountRows.size()
-                        && !cancelledRuns.coversStoppedRuns(history)) {
+                if (history.size() >= SHORT_HISTORY_LENGTH + 2 * accountRows.size() && cancelledRuns.hasStoppedRun()) {
                     uncoveredRows.addAll(accountRows);
                 }
             }

@@ -66,19 +66,23 @@ final class PayRunAudit {
             return true;
         }
         boolean hadPayment = false;
+        boolean isLastChangedByReturn = false;
         for (StoredPayout member = payout;
                 member != null;
                 member = payoutsByKey.get(member.getEvidence().getReplaces())) {
             if (member.getState() == PayoutState.PAID) {
                 return false;
             }
+            isLastChangedByReturn |=
+                    member.hasBankReturn() && member.getBankReturn().getRecordedAtMs() == payout.getUpdatedAtMs();
             hadPayment |= member.hasBankReturn()
                     || member.getConflictingReceiptsList().stream().anyMatch(receipt -> !receipt.getDeclined());
         }
         boolean isCancelledWithheldKey = payout.getResolvedState() == PayoutState.CANCELLED
                 && payout.getConflictingReceiptsList().stream()
                         .anyMatch(receipt -> receipt.getReceiptId().equals("unidentified") && !receipt.getReversed());
-        boolean wasTooLate = hadPayment && payout.getCancellationSuperseded() && !payout.getCancelledByKey();
+        boolean wasTooLate = (isLastChangedByReturn || (hadPayment && payout.getCancellationSuperseded()))
+                && !payout.getCancelledByKey();
         return !isCancelledWithheldKey
                 && payout.getReplacedBy().isEmpty()
                 && (!payout.hasCancelledBy() || wasTooLate)
