@@ -95,9 +95,12 @@ class CorrectedFileIT extends AbstractCommandTest {
     private void checkTooLateRowBeforeLaterPayoutOfItsRun() throws IOException {
         runCommand(0, "pay", writePayroll("wrong-v1,v1,9.50\n"), "--pay-run=v", "--wait");
         submitExpenses("v1");
-        String furtherRows = writePayroll("bonus-v1,v1,2.25\nwrong-v2,v2,9.50\n");
         runWhilePaused(() -> {
-            runCommand(0, "pay", furtherRows, "--pay-run=v", "--add-rows");
+            client.openSession()
+                    .submitPayouts(List.of(
+                            createRequest("v1", "bonus-v1", 225, null).withPayRunId("v"),
+                            createRequest("v2", "wrong-v2", 950, null).withPayRunId("v")))
+                    .forEach(Result::getOrThrow);
             runCommand(4, "pay-run", "cancel", "v", "--reason=test", "--yes");
         });
         assertRefusal("fixed-v1,v1,9.50\nfixed-v2,v2,9.75\n", "wrong-v1");
