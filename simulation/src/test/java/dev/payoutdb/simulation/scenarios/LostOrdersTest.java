@@ -10,7 +10,9 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.runtime.Site;
@@ -87,6 +89,37 @@ class LostOrdersTest extends ForcedScenario {
         confirmAndSignOff();
         assertThat(awaitState(replacementKey, PayoutState.PAID).hasWrittenOffBy())
                 .isFalse();
+    }
+
+    private Result<WrittenPayout> writeInPayRun(PayoutRequest request, String payRunId) {
+        return this.<List<Result<WrittenPayout>>>awaitResult(
+                        onResults -> createSession().writePayouts(List.of(request), payRunId, onResults))
+                .getFirst();
+    }
+
+    @SeededTest
+    void requiresThePayRunOfAReplacementThatMayHavePrecededALostCancellation(long seed) {
+        start(seed);
+        writeUnsentPayout();
+        PayoutRequest original = createRequest();
+        writeInPayRun(original, "run");
+        cancelPayout(original);
+        cluster.runFor(1_000);
+        ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));
+        awaitPromotionAfter(cluster::healAll);
+        setBankConnected(true);
+        signOffWithoutResume(0);
+        cancellations.cancelPayRun(0, "run", _ -> {});
+        cluster.runFor(1_000);
+        PayoutRequest replacement = original.toBuilder()
+                .setIdempotencyKey("replacement")
+                .setReplaces(original.getIdempotencyKey())
+                .build();
+
+        assertError(writeInPayRun(replacement, ""), ErrorCode.INVALID_REQUEST);
+
+        writeInPayRun(replacement, "run");
+        awaitState("replacement", PayoutState.CANCELLED);
     }
 
     @SeededTest

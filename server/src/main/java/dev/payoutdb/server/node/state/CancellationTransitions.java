@@ -29,7 +29,11 @@ final class CancellationTransitions {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
         if (state.isCancellable(payout)) {
             updater.update(
-                    payout, stamp, row -> markCancelled(row.setCancelledByKey(state.usesRulesOfVersion4()), requester));
+                    payout,
+                    stamp,
+                    row -> markCancelled(
+                            row.setCancelledByKey(state.usesRulesOfVersion4()).clearCancellationSuperseded(),
+                            requester));
         } else if (state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy()) {
             // A replacement that was stopped automatically would be owed again after a return of its original.
             updater.update(payout, stamp, row -> row.setCancelledBy(requester).setCancelledByKey(true));

@@ -45,11 +45,10 @@ public final class DetachedReplacements {
             return Optional.empty();
         }
         return listForAccount(state, original.getEvidence().getAccountId()).stream()
-                .filter(detached -> !chainKeys.contains(detached.getEvidence().getIdempotencyKey()))
                 .filter(detached -> mayPrecede(state, original, detached))
                 .findFirst()
                 .map(detached ->
-                        "The payout %s reached the bank as a replacement, and the records of what it replaces were lost. If it is not for this wage, pay under a new key without replaces, and write this payout off."
+                        "The payout %s reached the bank as a replacement, and the records of what it replaces were lost. Submit those payouts again, oldest first. Or, if the bank has paid nothing for this wage, pay under a new key without replaces, and write this payout off."
                                 .formatted(detached.getEvidence().getIdempotencyKey()));
     }
 

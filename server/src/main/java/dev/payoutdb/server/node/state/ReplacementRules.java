@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Comparator;
 import java.util.Optional;
 
 /** Decides whether a failed payout may be paid again. */
@@ -124,6 +125,19 @@ public final class ReplacementRules {
         long forcedEpoch = payout.getEvidence().getForcedLedgerEpoch();
         Ledger forced = forcedEpoch == 0 ? null : state.ledgers.find(forcedEpoch);
         return PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
-                || (forced != null && PayoutReturns.followsEarlierRules(state.ledgers, forced));
+                || (forced != null && mayRebuildEarlierRules(state.ledgers, forced));
+    }
+
+    /** Skips the ledgers whose work {@code forced} took over: those of disproved epochs and of interrupted restores. */
+    private static boolean mayRebuildEarlierRules(LedgerBook book, Ledger forced) {
+        return book.getAll().stream()
+                .filter(other -> other.getEpoch() < forced.getEpoch())
+                .filter(other -> PayoutReturns.isOfEarlierRules(other)
+                        || (other.getSupersedingEpoch() == 0
+                                && other.isSignedOff()
+                                && other.row.getSignedOffAtMs() < forced.row.getPromotedAtMs()))
+                .max(Comparator.comparingLong(Ledger::getEpoch))
+                .filter(PayoutReturns::isOfEarlierRules)
+                .isPresent();
     }
 }

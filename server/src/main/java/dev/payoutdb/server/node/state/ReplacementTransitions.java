@@ -34,6 +34,12 @@ final class ReplacementTransitions {
                     .setReplacesPaidPayout(true)
                     .setReplacesDisputedPayout(PayoutRules.replacesDisputedPayout(evidence, state::findPayoutView));
         }
+        if (original.getCancellationSuperseded()
+                && state.ledgers.awaitsLostOrders()
+                && evidence.getPayRunId().equals(original.getEvidence().getPayRunId())) {
+            // This may repeat a replacement for which the lost cancellation of its pay run was too late.
+            payout.setCancellationSuperseded(true);
+        }
         if (state.usesRulesOfVersion4() && original.hasWrittenOffBy()) {
             payout.setWrittenOffBy(original.getWrittenOffBy())
                     .setWrittenOffWithPayRun(original.getWrittenOffWithPayRun());

@@ -75,8 +75,9 @@ public final class PayoutAppender implements StateListener {
                 .toList();
     }
 
-    /** Returns why {@code request} may not replace the payout that it names. */
-    Optional<String> findReplacementRefusal(PayoutRequest request) {
+    /** Returns why {@code submission} may not replace the payout that it names. */
+    Optional<String> findReplacementRefusal(PayoutSubmission submission) {
+        PayoutRequest request = submission.request();
         if (request.getReplaces().isEmpty()) {
             return Optional.empty();
         }
@@ -86,7 +87,22 @@ public final class PayoutAppender implements StateListener {
         }
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
-                : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey());
+                : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey())
+                        .or(() -> findAmbiguousPayRun(submission, original));
+    }
+
+    /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */
+    private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayout original) {
+        String originalPayRunId = original.getEvidence().getPayRunId();
+        if (!state.getLedgers().awaitsLostOrders()
+                || state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
+                || originalPayRunId.isEmpty()
+                || !selectPayRun(submission).isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The pay run %s is cancelled, and the shard has lost the records of whether that stopped this replacement. Until the outbox is resumed, it needs a pay_run_id (--pay-run): that ID if it preceded the cancellation, or another one to pay it."
+                        .formatted(originalPayRunId));
     }
 
     /** Gives the replayed {@code payout} and its replacements the pay run that a first submission would, where theirs is unknown. */

@@ -207,7 +207,8 @@ public final class WriteHandler {
             staleAccounts.add(request.getAccountId());
             return () -> STALE_CLAIM;
         }
-        Optional<String> replacementRefusal = appender.findReplacementRefusal(request);
+        PayoutSubmission submission = new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy());
+        Optional<String> replacementRefusal = appender.findReplacementRefusal(submission);
         if (replacementRefusal.isPresent()) {
             return recordRejection(
                     writeId,
@@ -215,11 +216,7 @@ public final class WriteHandler {
                             .setMessage(replacementRefusal.get())
                             .build());
         }
-        long position = appender.appendPayout(
-                new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()),
-                write.getBody(),
-                write.getSubmissionId(),
-                0);
+        long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0);
         return () -> acknowledgePayout(key, position);
     }
 

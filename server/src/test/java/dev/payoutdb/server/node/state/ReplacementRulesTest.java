@@ -24,6 +24,7 @@ import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -320,8 +321,51 @@ class ReplacementRulesTest {
     }
 
     @Test
-    void refusesAReissueOfARebuiltPayoutThatRelease040MayHaveRepaid() {
+    void refusesToReplaceARebuiltPayoutWhoseChainHasAMissingLink() {
+        startForcedEpoch();
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(state.getPayout("original").getEvidence().toBuilder()
+                                .setIdempotencyKey("rebuilt")
+                                .setReplaces(REISSUE_KEY)
+                                .setForcedLedgerEpoch(state.getApplied().getEpoch())));
+        applyReceipt(state, "rebuilt", true);
+        applyReceipt(state, "original", false);
+
+        assertThat(findRefusal("rebuilt", "corrected").orElse("")).contains("what it replaces were lost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void owesAReturnedWageWhoseReissueARestoreLostUnlessCancelledByKey(boolean isCancelledByKey) {
+        applyReceipt(state, "original", false);
+        applyReturn("original");
+        startEpoch(4);
+        state.ledgers
+                .find(state.getApplied().getEpoch())
+                .row
+                .setPromotedAtMs(1)
+                .setReconciledAtMs(1)
+                .setAwaitsResume(true);
+        applyReissueInRun();
+        if (isCancelledByKey) {
+            applyAction(OperatorAction.newBuilder().setCancelIdempotencyKey(REISSUE_KEY));
+        }
+
+        cancelRun(REISSUE_KEY);
+
+        assertThat(state.getPayout(REISSUE_KEY).getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(PayoutOutcomes.isOwed(state.getPayout(REISSUE_KEY))).isEqualTo(!isCancelledByKey);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesAReissueOfARebuiltPayoutThatRelease040MayHaveRepaid(boolean hasUnfinishedEpoch) {
         startEpoch(3);
+        if (hasUnfinishedEpoch) {
+            startEpoch(4);
+        }
         startEpoch(4);
         for (String key : List.of("returned", "repayment")) {
             applyRecord(
@@ -336,6 +380,12 @@ class ReplacementRulesTest {
 
         assertThat(findRefusal("returned", Reissues.deriveKey("returned")).orElse(""))
                 .contains("0.4.0");
+    }
+
+    private void startForcedEpoch() {
+        startEpoch(4);
+        Ledger ledger = state.ledgers.find(state.getApplied().getEpoch());
+        ledger.row.getStartBuilder().setCause(PromotionCause.RESTORE);
     }
 
     private void startEpoch(int rulesVersion) {
