@@ -83,6 +83,11 @@ public record ListingPlan(List<Index> indexes) {
                 && (!filter.getConflict() || payout.getConflictOpen());
     }
 
+    /** An operator reviews ledger entries, uncertain payouts and conflicts before a restored shard has read the bank's log. */
+    public static boolean isNeededForRecovery(PayoutListing listing) {
+        return listing.getLedgerEpoch() != 0 || listing.getState() == PayoutState.UNCERTAIN || listing.getConflict();
+    }
+
     public static long getCreatedBeforeMs(PayoutListing filter) {
         return filter.hasCreatedBeforeMs() ? filter.getCreatedBeforeMs() : Long.MAX_VALUE;
     }

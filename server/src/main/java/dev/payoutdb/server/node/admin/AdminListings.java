@@ -123,6 +123,13 @@ public final class AdminListings {
             reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
             return;
         }
+        if (!state.areClaimsComplete() && !ListingPlan.isNeededForRecovery(listing)) {
+            reply.setResult(AdminResults.create(
+                    Code.NOT_PRIMARY,
+                    "After a restore or a forced failover, the shard cannot tell yet which payouts were sent. "
+                            + state.findIncompleteHistoryCause().orElse("")));
+            return;
+        }
         long position = listing.getAfterPosition();
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
         long byteCount = 0;

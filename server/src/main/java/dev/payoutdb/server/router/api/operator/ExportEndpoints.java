@@ -46,7 +46,7 @@ public final class ExportEndpoints {
         PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
         String note = "payouts of " + (shardFilter.isPresent() ? "shard " + shards.getFirst() : "all shards");
         exchange.continueAfter(
-                readLedgers(exchange, shards),
+                readLedgers(exchange, shards).map(ledgers -> requireRebuiltClaims(ledgers, filter)),
                 ledgers -> startStream(
                         exchange,
                         filter,
@@ -56,6 +56,24 @@ public final class ExportEndpoints {
                                 .distinct()
                                 .map(scan -> new Range(scan, filter))
                                 .toList()));
+    }
+
+    /** Returns {@code ledgers}, or throws if a primary would refuse the pages of {@code filter} once the stream has begun. */
+    private static List<Ledger> requireRebuiltClaims(List<Ledger> ledgers, PayoutListing filter) {
+        List<Integer> shards = ledgers.stream()
+                .filter(ledger -> EpochStarts.hasUnknownRange(ledger.stored().getStart())
+                        && ledger.stored().getSignedOffAtMs() == 0
+                        && !ledger.stored().getClaimsRebuilt())
+                .map(ledger -> ledger.id().shard())
+                .distinct()
+                .toList();
+        if (!shards.isEmpty() && !ListingPlan.isNeededForRecovery(filter)) {
+            String detail =
+                    "After a restore or a forced failover, shards %s cannot tell yet which payouts were sent. See: payoutdb ledger list --open"
+                            .formatted(shards);
+            throw new Problem(ProblemCode.SHARD_UNAVAILABLE, detail).setUnavailableShards(shards);
+        }
+        return ledgers;
     }
 
     public void exportLedger(Exchange exchange) {
