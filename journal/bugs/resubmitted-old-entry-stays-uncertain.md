@@ -9,6 +9,6 @@ says that they are checked when they are submitted again.
 
 **Fix.** The lookups include a payout with such a conflict once it has its body. A matching receipt settles it. Any other stays a conflict. No other kind of conflict waits for a body.
 
-**Remains.** The lookup asks the bank that was in force at the payout's commit. If another bank paid it, it stays `uncertain` for an operator.
+The lookup asked only the bank that was in force at the payout's commit. A [later fix](old-entry-paid-by-a-later-bank.md) asks the others too.
 
 **Test.** `ReceiptLookupsTest` covers the selection. The simulation cannot write such entries, so the restore was checked on a local cluster.

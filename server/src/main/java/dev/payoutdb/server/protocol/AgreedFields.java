@@ -25,8 +25,8 @@ import java.util.stream.Collectors;
  */
 public final class AgreedFields {
     public static final String PROVIDER = "provider";
+    public static final String SAME_BANKS = "provider.same_bank_urls";
 
-    private static final String SAME_BANKS = "provider.same_bank_urls";
     private static final String NOT_PROCESSED_STATUSES = "provider.not_processed_statuses";
     private static final String SIGN_OFF = "sign_off";
     private static final String SETTING_PREFIX = "settings.";

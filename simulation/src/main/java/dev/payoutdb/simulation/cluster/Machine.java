@@ -152,8 +152,12 @@ public final class Machine {
         return metrics;
     }
 
+    public List<Condition> listConditions() {
+        return conditions.collect();
+    }
+
     public List<String> listConditionCodes() {
-        return conditions.collect().stream().map(Condition::getCode).toList();
+        return listConditions().stream().map(Condition::getCode).toList();
     }
 
     public Router getRouter() {

@@ -202,17 +202,29 @@ public final class ConfigurationUpdater {
                 .filter(provider -> !isOpenAtAnyGateway(configuration.listSameBank(provider)))
                 .toList();
         if (!isOpenAtAnyGateway(List.of(configuration.getProvider())) || !missingProviders.isEmpty()) {
+            List<String> reportedProviders =
+                    missingProviders.isEmpty() ? List.of(configuration.getProvider()) : missingProviders;
             sink.add(
                     "provider_not_configured",
                     Severity.CRITICAL,
                     subject,
                     "Payouts wait, because no gateway's topology file has the provider %s, which is in force or may have got earlier requests."
-                            .formatted(
-                                    missingProviders.isEmpty()
-                                            ? configuration.getProvider()
-                                            : String.join(" or ", missingProviders)),
-                    "Make it the provider, or list it in provider.retired. If it is the same bank as the present provider, list its URL in provider.same_bank_urls.");
+                            .formatted(String.join(" or ", reportedProviders)),
+                    reportedProviders.stream().allMatch(this::awaitsUrlConfirmation)
+                            ? "The topology files list it in provider.same_bank_urls, but after a forced failover or a restore that change needs a confirmation. If the files are right, run the 'payoutdb configuration confirm' commands that status shows for the provider."
+                            : "Make it the provider, or list it in provider.retired. If it is the same bank as the present provider, list its URL in provider.same_bank_urls.");
         }
+    }
+
+    /** Returns whether the files declare {@code provider} to be the same bank as an open one, in a change that is not confirmed. */
+    private boolean awaitsUrlConfirmation(String provider) {
+        ShardConfiguration record = getConfiguration().getRecord();
+        Map<String, String> fileFields = new TreeMap<>(record.getFieldsMap());
+        fileFields.putAll(record.getUnconfirmedValuesMap());
+        return (record.containsUnconfirmedValues(AgreedFields.PROVIDER)
+                        || record.containsUnconfirmedValues(AgreedFields.SAME_BANKS))
+                && AgreedFields.getSameBankGroups(fileFields).stream()
+                        .anyMatch(group -> group.contains(provider) && isOpenAtAnyGateway(group));
     }
 
     /** Returns the providers whose receipts a forced ledger or the oldest uncertain payout waits for. */

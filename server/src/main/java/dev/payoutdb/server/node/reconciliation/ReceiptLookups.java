@@ -13,9 +13,13 @@ import dev.payoutdb.server.node.state.ReceiptConflicts;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -138,13 +142,13 @@ final class ReceiptLookups {
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
                 .filter(payout -> needsReceipt(state, payout))
                 .filter(payout -> payout.getGapStatus() == GapStatus.UNRESOLVED || isSelected.test(payout))
-                .filter(payout -> !failedProviders.contains(getProvider(state, payout)))
+                .filter(payout -> !failedProviders.containsAll(listProviders(payout)))
                 .toList();
         if (payouts.isEmpty()) {
             scope.schedule(0, next);
         } else {
             // A retired provider that does not answer must not hold up the payouts of the one in force.
-            lookUpByProvider(payouts, failedProviders, () -> {
+            lookUpByProvider(groupByProvider(payouts, failedProviders), failedProviders, () -> {
                 if (failedProviders.contains(state.getConfiguration().getProvider())) {
                     onFinished.accept(false);
                 } else {
@@ -154,21 +158,43 @@ final class ReceiptLookups {
         }
     }
 
+    private SequencedMap<String, List<StoredPayout>> groupByProvider(
+            List<StoredPayout> payouts, Set<String> failedProviders) {
+        SequencedMap<String, List<StoredPayout>> payoutsByProvider = new LinkedHashMap<>();
+        for (StoredPayout payout : payouts) {
+            for (String provider : listProviders(payout)) {
+                payoutsByProvider
+                        .computeIfAbsent(provider, _ -> new ArrayList<>())
+                        .add(payout);
+            }
+        }
+        payoutsByProvider.keySet().removeAll(failedProviders);
+        return payoutsByProvider;
+    }
+
     /** Asks about each payout the provider that got its batch, because another one's empty answer proves nothing. */
-    private void lookUpByProvider(List<StoredPayout> payouts, Set<String> failedProviders, Runnable onFinished) {
-        if (payouts.isEmpty()) {
+    private void lookUpByProvider(
+            SequencedMap<String, List<StoredPayout>> payoutsByProvider,
+            Set<String> failedProviders,
+            Runnable onFinished) {
+        Map.Entry<String, List<StoredPayout>> group = payoutsByProvider.pollFirstEntry();
+        if (group == null) {
             onFinished.run();
             return;
         }
-        String provider = getProvider(state, payouts.getFirst());
-        Predicate<StoredPayout> isOfProvider =
-                payout -> getProvider(state, payout).equals(provider);
-        lookUp(provider, payouts.stream().filter(isOfProvider).toList(), isComplete -> {
+        lookUp(group.getKey(), group.getValue(), isComplete -> {
             if (!isComplete) {
-                failedProviders.add(provider);
+                failedProviders.add(group.getKey());
             }
-            lookUpByProvider(payouts.stream().filter(isOfProvider.negate()).toList(), failedProviders, onFinished);
+            lookUpByProvider(payoutsByProvider, failedProviders, onFinished);
         });
+    }
+
+    /** A batch that was lost in an unknown range may have gone to any bank since the commit of {@code payout}. */
+    private List<String> listProviders(StoredPayout payout) {
+        return payout.getBatchPosition() == 0 && ReceiptConflicts.hasDecidableConflict(payout)
+                ? state.getConfiguration().listBanksSince(payout.getCommitPosition())
+                : List.of(getProvider(state, payout));
     }
 
     /** Returns the provider that may have a receipt for {@code payout}. */
