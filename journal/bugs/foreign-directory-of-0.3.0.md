@@ -14,5 +14,7 @@ Refusing such a directory altogether was rejected, because every follower has on
 
 **Not covered.** A directory that is already there at the first start of the upgrade meets no ID anywhere. A witness keeps no epoch starts, so its directory has nothing to compare.
 `RestoreLimitsTest.reportsAWitnessWithAnotherClustersDirectoryOfFormatVersion1` shows the witness's case, and is expected to fail. It imitates 0.3.0 by removing the history IDs, and passes if the witness keeps its ID.
+`reportsAnotherClustersNodeDirectoryThatIsPresentAtTheUpgrade` does the same for a standby, whose rows are replaced without a report, and passes if the IDs are kept. It starts from a restore, whose witnesses are empty, so it
+cannot show what a real upgrade does if that node becomes the first primary.
 
 **Test.** `CompatibilityIT.promotesNoNodeThatHasMissedTheUpgradeFromFormatVersion1`.

@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced failover loses payouts that were cancelled, and rebuilds only their paid replacement. */
 class LostReplacementTest extends ForcedScenario {
@@ -92,6 +97,70 @@ class LostReplacementTest extends ForcedScenario {
         stallReplication();
         payAndLoseEast(writeAndCancel(clients.createRequest("other-account")), List.of(replacement.getReplaces()));
         assertError(tryWrite(createSession(), replacement), ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A written-off payout gets no replacement", withExceptions = AssertionError.class)
+    void linksAChainWhoseFirstPayoutIsWrittenOff() {
+        List<PayoutRequest> lostLinks = new ArrayList<>();
+        runSetUp(() -> {
+            lostLinks.add(loseMiddleOfChain(() -> {}));
+            String firstKey = lostLinks.getFirst().getReplaces();
+            OperatorAction.Builder writeOff = OperatorAction.newBuilder()
+                    .setWriteOffIdempotencyKey(firstKey)
+                    .setAttribution(
+                            Attribution.newBuilder().setActor("operator").setReason("paid"));
+            operator.requestAction(0, writeOff, _ -> {});
+            awaitPayout(firstKey, StoredPayout::hasWrittenOffBy);
+        });
+
+        assertThat(tryWrite(createSession(), lostLinks.getFirst())).isInstanceOf(Result.Success.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A withheld key does not name its contradiction", withExceptions = AssertionError.class)
+    void removesTheConflictOfALinkedChainBesideAnInvalidReceipt() {
+        assertLinkRemovesConflict(() -> {
+            String key = write(createSession(), clients.createRequest("other-account"));
+            bank.invalidateReceiptAndKey(key);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A ledger lists only 100 contradictions", withExceptions = AssertionError.class)
+    void removesTheConflictOfALinkedChainBeside100OtherContradictions() {
+        assertLinkRemovesConflict(() -> {
+            for (int index = 0; index < 100; index++) {
+                write(createSession(), writeAndCancel(clients.createRequest("other-account-" + index)));
+            }
+        });
+    }
+
+    private void assertLinkRemovesConflict(Runnable writeOtherPayouts) {
+        List<StoredPayout> firstPayouts = new ArrayList<>();
+        runSetUp(() -> {
+            PayoutRequest lostLink = loseMiddleOfChain(writeOtherPayouts);
+            write(createSession(), lostLink);
+            firstPayouts.add(readPayout(lostLink.getReplaces()));
+        });
+
+        assertThat(firstPayouts.getFirst().getConflictingReceiptsList()).isEmpty();
+    }
+
+    /**
+     * Loses the second of a chain's three payouts and those of {@code writeOtherPayouts}, and withholds the keys as the runbook
+     * says. Returns the request of the second.
+     */
+    private PayoutRequest loseMiddleOfChain(Runnable writeOtherPayouts) {
+        startWithBankDisconnected(1);
+        PayoutRequest lostLink = writeAndCancel(createRequest());
+        cluster.runFor(1_000);
+        stallReplication();
+        writeOtherPayouts.run();
+        List<String> withheldKeys = new ArrayList<>(bank.getKeysMissingFromInvalidReceipts());
+        withheldKeys.addAll(List.of(lostLink.getReplaces(), lostLink.getIdempotencyKey()));
+        payAndLoseEast(writeAndCancel(lostLink), withheldKeys);
+        return lostLink;
     }
 
     private void startWithBankDisconnected(long seed) {

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.WitnessMetadata;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
@@ -276,6 +277,57 @@ class RestoreLimitsTest extends ForcedScenario {
         });
 
         assertThat(cluster.getPrimary(0).listConditionCodes()).contains("foreign_history");
+    }
+
+    @Test
+    @ExpectedToFail(value = "No process has an ID to compare yet", withExceptions = AssertionError.class)
+    void reportsAnotherClustersNodeDirectoryThatIsPresentAtTheUpgrade() throws IOException {
+        List<ShardBackup> backups = new ArrayList<>();
+        runSetUp(() -> {
+            for (String key : List.of("foreign", "own")) {
+                createCluster(SEED + backups.size(), new ClusterConfig());
+                // The hashes of the two first epochs differ only by their time.
+                cluster.runFor(1_000L * backups.size());
+                awaitPromotionAfter(cluster::healAll);
+                request = createRequest().toBuilder().setIdempotencyKey(key).build();
+                awaitReceipts(List.of(write(createSession(), request)));
+                cluster.runFor(3_000);
+                backups.add(ShardBackup.create(westReplica));
+            }
+        });
+        ShardBackup foreignState = removeHistoryId(backups.getFirst());
+        ShardBackup ownState = removeHistoryId(backups.getLast());
+        runSetUp(() -> {
+            ShardBackup.restoreCluster(cluster, List.of(ownState));
+            foreignState.restoreNode(standby);
+            cluster.healAll();
+            cluster.runFor(TIMEOUT_MS);
+        });
+
+        assertThat(cluster.getNodes(0))
+                .flatExtracting(Machine::listConditionCodes)
+                .contains("foreign_history");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the lost log and the gateways' memory had it", withExceptions = AssertionError.class)
+    void remembersAFalseRefusalThatFollowedTheBackup() {
+        runSetUp(() -> {
+            // The bank's log is not read again, so that the lookup reveals the false refusal.
+            start(SEED, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 120_000));
+            cluster.runFor(3_000);
+            ShardBackup backup = ShardBackup.create(westReplica);
+            bank.setFaults(BankFaults.createRefusals(0, 0, 1));
+            writePayout();
+            runUntil(
+                    "the false refusal is detected",
+                    () -> firstPrimary.listConditionCodes().contains("bank_processed_refused_request"));
+            cluster.getMachines(ProcessKind.GATEWAY).forEach(Machine::destroy);
+            restoreBackup(backup);
+            cluster.runFor(OBSERVATION_MS);
+        });
+
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("bank_processed_refused_request");
     }
 
     /** A run is deterministic, so each call ends with the same disks and memory, as a resumed snapshot does. */

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a request gets when its router resends it, relays it, or meets a switchover. */
 class RouterRequestTest extends Scenario {
@@ -204,5 +205,19 @@ class RouterRequestTest extends Scenario {
         Machine router = getMachine("router-east");
         AdminRequest request = AdminRequest.newBuilder().setAct(actions).build();
         router.getLoop().runTask(() -> router.getRouter().sendToPrimary(0, request, 5_000, onResult));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The claim precedes the check, and is permanent", withExceptions = AssertionError.class)
+    void leavesTheKeyOfARejectedReplacementUnclaimed() {
+        runSetUp(() -> start(2));
+        PayoutRequest corrected = createRequest();
+        PayoutRequest rejected = corrected.toBuilder()
+                .setAccountId("other-account")
+                .setReplaces("unknown")
+                .build();
+        runSetUp(() -> assertError(tryWrite(createSession(), rejected), ErrorCode.INVALID_REQUEST));
+
+        assertThat(tryWrite(createSession(), corrected)).isInstanceOf(Result.Success.class);
     }
 }

@@ -33,12 +33,14 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the gateway's HTTP adapter against the simulated provider, over real sockets. */
 class HttpBankProviderTest extends AdapterFixture {
@@ -222,6 +224,54 @@ class HttpBankProviderTest extends AdapterFixture {
             await().until(() -> misconfigured.getUnreadyReason().contains("429"));
         } finally {
             site.stop(0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A ready adapter accepts any 200 from /v1/limits", withExceptions = AssertionError.class)
+    void isNotReadyOnceAWebApplicationHasReplacedTheBank() throws Exception {
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        AtomicInteger probeCount = new AtomicInteger();
+        HttpServer site = startServer(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            if (isReplaced.get() && exchange.getRequestMethod().equals("GET")) {
+                probeCount.incrementAndGet();
+            }
+            sendText(exchange, 200, isReplaced.get() ? "<html>Portal</html>" : "{\"data\": [], \"receipts\": []}");
+        });
+        try {
+            replaceAdapter(site.getAddress().getPort());
+            await().until(adapter::isReady);
+            isReplaced.set(true);
+            submitPayouts(createBodies(1), 10_000);
+            await().until(() -> probeCount.get() > 0);
+            Thread.sleep(QUIET_PERIOD);
+
+            assertThat(adapter.getUnreadyReason()).contains("provider.url");
+        } finally {
+            site.stop(0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A rejected lookup does not identify the API", withExceptions = AssertionError.class)
+    void becomesReadyAtABankWithoutLimitsThatRejectsTheProbeKey() throws IOException {
+        HttpServer bank = startServer(exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            if (body.contains("payoutdb-probe")) {
+                sendText(exchange, 422, "{\"error\": \"A key must be a UUID\"}");
+            } else {
+                sendText(exchange, 200, "{\"data\": [], \"receipts\": []}");
+            }
+        });
+        try (BankProvider probing = openAdapter(bank.getAddress().getPort(), TOKEN)) {
+            String status = await().until(
+                            () -> probing.isReady() ? "ready" : probing.getUnreadyReason(),
+                            text -> text.equals("ready") || text.contains("lookup got"));
+
+            assertThat(status).isEqualTo("ready");
+        } finally {
+            bank.stop(0);
         }
     }
 
