@@ -1,11 +1,20 @@
 package dev.payoutdb.cli.operator;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.Problem;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,7 +51,54 @@ public final class ReissueCommand extends KeyActionCommand {
 
     @Override
     List<Result> performAction(PayoutdbClient client, List<String> idempotencyKeys) {
-        return client.openSession().reissuePayouts(idempotencyKeys);
+        return checkReplays(client, client.openSession().reissuePayouts(idempotencyKeys));
+    }
+
+    /** A replay sends nothing. So it becomes an error if the last payout of its chain has failed, or cannot be read. */
+    private static List<Result> checkReplays(PayoutdbClient client, List<Result> reissueResults) {
+        List<Result> results = new ArrayList<>(reissueResults);
+        List<Integer> indexes = IntStream.range(0, results.size())
+                .filter(index -> results.get(index).error() == null
+                        && results.get(index).getOrThrow().replayed())
+                .boxed()
+                .toList();
+        List<Result> replacements = indexes.stream().map(results::get).toList();
+        SetMultimap<Integer, String> visitedKeysByIndex = HashMultimap.create();
+        while (!indexes.isEmpty()) {
+            Map<Integer, String> nextKeysByIndex = new LinkedHashMap<>();
+            Iterator<Result> remaining = replacements.iterator();
+            for (int index : indexes) {
+                Result replacement = remaining.next();
+                Payout payout = replacement.payout();
+                if (payout == null) {
+                    results.set(index, replacement);
+                } else if (payout.replacedBy() == null) {
+                    findFailure(payout).ifPresent(problem -> results.set(index, new Result(null, problem)));
+                } else if (visitedKeysByIndex.put(index, payout.replacedBy())) {
+                    nextKeysByIndex.put(index, payout.replacedBy());
+                }
+            }
+            indexes = List.copyOf(nextKeysByIndex.keySet());
+            replacements = PayoutLookup.lookUpPayouts(client, List.copyOf(nextKeysByIndex.values()));
+        }
+        return results;
+    }
+
+    private static Optional<Problem> findFailure(Payout lastReplacement) {
+        PayoutState state = lastReplacement.state();
+        boolean isCancelledOnRequest = lastReplacement.cancellation() != null && lastReplacement.writeOff() == null;
+        if ((state != PayoutState.DECLINED && state != PayoutState.CANCELLED)
+                || (!lastReplacement.owed() && !isCancelledOnRequest)) {
+            return Optional.empty();
+        }
+        String detail = "The payout was reissued before, so nothing was sent. Its last replacement, %s, is %s%s."
+                .formatted(
+                        lastReplacement.idempotencyKey(),
+                        state,
+                        lastReplacement.owed()
+                                ? " and still owed. Reissue, replace or write off that one"
+                                : " on request");
+        return Optional.of(new Problem(409, "precondition_failed", detail, null, null, null));
     }
 
     @Override
@@ -50,7 +106,11 @@ public final class ReissueCommand extends KeyActionCommand {
         return new KeyResult(
                 idempotencyKey,
                 payout.replayed() ? "already_reissued" : "reissued",
-                "as %s, which is %s".formatted(payout.idempotencyKey(), payout.state()));
+                "as %s, which is %s%s"
+                        .formatted(
+                                payout.idempotencyKey(),
+                                payout.state(),
+                                payout.replacedBy() == null ? "" : " and replaced by " + payout.replacedBy()));
     }
 
     @Override
