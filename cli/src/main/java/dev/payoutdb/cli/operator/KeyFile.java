@@ -3,6 +3,7 @@ package dev.payoutdb.cli.operator;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,10 +51,14 @@ final class KeyFile {
                 }
             }
             if (isExport && !hasTrailer && !allowsPartialExport) {
-                throw input.createError(
-                        "the export lacks its closing rows, such as #count, so it may be cut off. Export it again, or pass --allow-partial-export if you removed rows on purpose. Nothing was changed.");
+                throw createPartialExportError(input);
             }
             consumer.accept(batch);
         }
+    }
+
+    static CommandException createPartialExportError(CsvInput input) {
+        return input.createError(
+                "the export lacks its closing rows, such as #count, so it may be cut off. Export it again, or pass --allow-partial-export if you removed rows on purpose. Nothing was changed.");
     }
 }

@@ -123,6 +123,11 @@ final class ResolutionFile {
             description = "The bank's statement for rows whose bank_confirmation is empty.")
     String defaultConfirmation = "";
 
+    @Option(
+            names = "--allow-partial-export",
+            description = "Accept an export that lacks its closing rows, as after copying some of its rows.")
+    boolean allowsPartialExport;
+
     @Mixin
     CsvOptions csv;
 
@@ -144,8 +149,10 @@ final class ResolutionFile {
                         "the header lacks the column resolve_as, and has %s. Name the column with --column resolve_as=HEADER, or give every row's answer with --as."
                                 .formatted(String.join(", ", input.getColumns())));
             }
+            boolean hasTrailer = false;
             for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
                 if (KeyColumn.isExportTrailer(row)) {
+                    hasTrailer = true;
                     continue;
                 }
                 try {
@@ -159,6 +166,9 @@ final class ResolutionFile {
                     throw input.createError(
                             "row %d: %s. Nothing was changed.".formatted(row.number(), error.getMessage()));
                 }
+            }
+            if (KeyColumn.hasExportColumns(input.getColumns()) && !hasTrailer && !allowsPartialExport) {
+                throw KeyFile.createPartialExportError(input);
             }
             for (SpillFile<BankAnswer> partition : partitions.getPartitions()) {
                 mergeRepeatedKeys(partition, input).forEach(consumer);

@@ -23,6 +23,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class ResolutionFileTest {
+    private static final String EXPORT_ROWS =
+            "idempotency_key,shard,version,resolve_as\r\n\"k1\",0,7,\r\n\"k2\",0,81,\r\n";
+
     @TempDir
     Path directory;
 
@@ -104,6 +107,17 @@ class ResolutionFileTest {
                             .findMismatch(payout))
                     .isEmpty();
         }
+    }
+
+    @Test
+    void refusesExportThatIsCutAtAnyCharacter() throws IOException {
+        for (int length = EXPORT_ROWS.length(); length >= EXPORT_ROWS.indexOf('\r'); length--) {
+            String text = EXPORT_ROWS.substring(0, length);
+            assertThatThrownBy(() -> readFile(text, "--as=paid"), "%s", text)
+                    .hasMessageFindingMatch("cut off|cut short|not valid CSV");
+        }
+        assertThat(readFile(EXPORT_ROWS + "#count,\"2\",,\r\n", "--as=paid")).hasSize(2);
+        assertThat(readFile(EXPORT_ROWS, "--as=paid", "--allow-partial-export")).hasSize(2);
     }
 
     @Test
