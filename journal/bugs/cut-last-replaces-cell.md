@@ -10,6 +10,6 @@
 
 **Cost.** A whole file of that shape needs a final line break.
 
-**What remains.** If no other row has a longer `replaces`, as in a file of one row, the cut file equals a whole one whose optional column is empty.
+**What it missed.** A file in which no other row has a longer `replaces`. [A later fix](cut-identifier-as-long-as-the-others.md) refuses that too.
 
 **Test.** `PayrollFileTest.refusesFileCutBeforeLastReplacesCell`.

@@ -10,6 +10,6 @@
 
 **Cost.** A whole file that ends in an ordinary account number, or in a key that is shorter than another, always needs a final line break.
 
-**What remains.** A cut key that is still as long as every other key of the file looks whole.
+**What it missed.** A cut key that is still as long as every other key of the file. [A later fix](cut-identifier-as-long-as-the-others.md) refuses that too.
 
 **Test.** `PayrollFileTest.acceptsExpectedTotalAsProofOnlyOfLastAmount`.

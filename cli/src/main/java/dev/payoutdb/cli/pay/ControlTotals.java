@@ -60,7 +60,6 @@ final class ControlTotals {
     private final SplitAmounts splitAmounts;
     private final List<ExpectedTotal> totalRows = new ArrayList<>();
     private final Map<String, CurrencyRows> rowsByCurrency = new TreeMap<>();
-    private final int[] maxCellLengths;
     private long lastRowNumber;
     private CsvInput.@Nullable Row lastPayoutRow;
     private @Nullable PayoutRequest lastPayout;
@@ -70,7 +69,6 @@ final class ControlTotals {
         this.options = options;
         this.keyColumns = keyColumns;
         splitAmounts = new SplitAmounts(input);
-        maxCellLengths = new int[input.getColumns().size()];
     }
 
     /** Takes the file's next row, and returns whether it is a total instead of a payout. */
@@ -100,10 +98,6 @@ final class ControlTotals {
             rows.sumRowNumber = row.number();
         }
         rows.sum.add(request.amountMinor());
-        for (int index = 0; index < row.cells().size(); index++) {
-            maxCellLengths[index] = Math.max(
-                    maxCellLengths[index], row.cells().get(index).strip().length());
-        }
         lastPayoutRow = row;
         lastPayout = request;
     }
@@ -196,8 +190,8 @@ final class ControlTotals {
         } else if (BANK_NUMBER_COLUMNS.contains(column)) {
             mayBeCut = !isWholeBankNumber(column, request.destination());
         } else {
-            mayBeCut = (column.equals("account_id") || column.equals("replaces") || keyColumns.contains(column))
-                    && cell.length() < maxCellLengths[index];
+            // The other rows' lengths prove nothing: w1000 without its last character is as long as w999.
+            mayBeCut = column.equals("account_id") || column.equals("replaces") || keyColumns.contains(column);
         }
         if (mayBeCut) {
             throw input.createError(

@@ -281,9 +281,28 @@ class PayrollFileTest {
                         .expectExit(5)
                         .errorOutput())
                 .contains("may be truncated");
-        runDryRun(text + "jan:w2").expectExit(0);
+        runDryRun(text + "jan:w2\n").expectExit(0);
         runDryRun(text + "\n").expectExit(0);
-        runDryRun(text.replace("jan:w1", "")).expectExit(0);
+        runDryRun(text.replace("jan:w1", "") + "\n").expectExit(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "account_id,idempotency_key;w999,jan-w999;w1000,jan-w100",
+                "reference,account_id;wage,w999;wage,w100",
+                "account_id,split;w1,;w2,",
+                "account_id,replaces;w1,;w2,",
+                "account_id,replaces;w1,dec:w1;w2,dec:w2"
+            })
+    void refusesLastIdentifierWithoutLineBreakAtAnyLength(String headers, String firstCells, String lastCells)
+            throws IOException {
+        String text =
+                "amount,currency,routing_number,account_number,holder_name,%s\n5,USD,011000015,123,A,%s\n6,USD,011000015,124,B,%s"
+                        .formatted(headers, firstCells, lastCells);
+        assertRefusal(text, "may be truncated");
+        runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
     }
 
     @Test
