@@ -1,5 +1,7 @@
 package dev.payoutdb.cli.pay;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import java.text.DecimalFormatSymbols;
@@ -15,7 +17,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The unit that the header of the amount column states, which must be the major unit of each row's currency. */
 final class AmountHeader {
@@ -42,6 +43,36 @@ final class AmountHeader {
     private static final Map<String, Set<String>> CODES_BY_SYMBOL = Map.of(
             "₨", Set.of("INR", "LKR", "MUR", "NPR", "PKR", "SCR"), "\uFDFC", Set.of("IRR", "OMR", "QAR", "SAR", "YER"));
 
+    private static final Map<String, Set<String>> CODES_BY_ABBREVIATION = Map.ofEntries(
+            Map.entry("лв", Set.of("BGN")),
+            Map.entry("руб", Set.of("RUB", "BYN")),
+            Map.entry("грн", Set.of("UAH")),
+            Map.entry("zł", Set.of("PLN")),
+            Map.entry("Kč", Set.of("CZK")),
+            Map.entry("Rs", Set.of("INR", "LKR", "MUR", "NPR", "PKR", "SCR")),
+            Map.entry("kr", Set.of("DKK", "ISK", "NOK", "SEK")),
+            Map.entry("Kr", Set.of("DKK", "ISK", "NOK", "SEK")),
+            Map.entry("Ft", Set.of("HUF")),
+            Map.entry("lei", Set.of("MDL", "RON")),
+            Map.entry("Rp", Set.of("IDR")),
+            Map.entry("RM", Set.of("MYR")),
+            Map.entry("TL", Set.of("TRY")),
+            Map.entry("KSh", Set.of("KES")),
+            Map.entry("R$", Set.of("BRL")),
+            Map.entry("US$", Set.of("USD")),
+            Map.entry("A$", Set.of("AUD")),
+            Map.entry("AU$", Set.of("AUD")),
+            Map.entry("C$", Set.of("CAD", "NIO")),
+            Map.entry("CA$", Set.of("CAD")),
+            Map.entry("HK$", Set.of("HKD")),
+            Map.entry("MX$", Set.of("MXN")),
+            Map.entry("NT$", Set.of("TWD")),
+            Map.entry("NZ$", Set.of("NZD")),
+            Map.entry("S$", Set.of("SGD")));
+
+    private static final Map<String, Pattern> PATTERNS_BY_ABBREVIATION =
+            Maps.toMap(CODES_BY_ABBREVIATION.keySet(), AmountHeader::compileAbbreviation);
+
     private final Map<Currency, String> symbolsByCurrency = new ConcurrentHashMap<>();
     private final String text;
     private final List<String> symbols;
@@ -59,11 +90,18 @@ final class AmountHeader {
                             .formatted(text));
         }
         List<String> words = List.of(text.split("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])", -1));
-        symbols = Stream.concat(
-                        CURRENCY_SYMBOL
-                                .matcher(normalizeSymbols(text))
-                                .results()
-                                .map(MatchResult::group),
+        String normalizedText = normalizeSymbols(text);
+        Map<String, Pattern> abbreviations = Maps.filterValues(
+                PATTERNS_BY_ABBREVIATION,
+                pattern -> pattern.matcher(normalizedText).find());
+        // The dollar sign of R$ must not also count as that of USD.
+        String remainingText = normalizedText;
+        for (Pattern pattern : abbreviations.values()) {
+            remainingText = pattern.matcher(remainingText).replaceAll("_");
+        }
+        symbols = Streams.concat(
+                        abbreviations.keySet().stream(),
+                        CURRENCY_SYMBOL.matcher(remainingText).results().map(MatchResult::group),
                         words.stream()
                                 .map(word -> SYMBOLS_BY_NAME.get(word.toLowerCase(Locale.ROOT)))
                                 .filter(Objects::nonNull))
@@ -72,6 +110,14 @@ final class AmountHeader {
         currencies = Currency.getAvailableCurrencies().stream()
                 .filter(currency -> hasCode(text, words, currency))
                 .toList();
+    }
+
+    /** An abbreviation in ASCII letters has other meanings, so it counts only in its own case, and at the end or before a closing bracket. */
+    private static Pattern compileAbbreviation(String abbreviation) {
+        String format = abbreviation.matches("[A-Za-z]+")
+                ? "(?<!\\p{L})%s\\.?\\s*(?=[)\\]]|$)"
+                : "(?iu)(?<!\\p{L})%s(?!\\p{L})";
+        return Pattern.compile(format.formatted(Pattern.quote(abbreviation)));
     }
 
     private static boolean hasCode(String text, List<String> words, Currency currency) {
@@ -112,6 +158,10 @@ final class AmountHeader {
     }
 
     private boolean isSymbolOf(Currency currency, String symbol) {
+        Set<String> abbreviationCodes = CODES_BY_ABBREVIATION.get(symbol);
+        if (abbreviationCodes != null) {
+            return abbreviationCodes.contains(currency.getCurrencyCode());
+        }
         return CODES_BY_SYMBOL.getOrDefault(symbol, Set.of()).contains(currency.getCurrencyCode())
                 || symbolsByCurrency
                         .computeIfAbsent(currency, AmountHeader::findSymbols)
