@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PayRetryAfterTest {
     @Test
@@ -43,5 +44,28 @@ class PayRetryAfterTest {
         } finally {
             proxy.stop(0);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The results of a bulk request do not have the delay, so pay repeats its rows after 500 ms",
+            withExceptions = AssertionError.class)
+    void repeatsNoRowBeforeARoutersRetryAfter(@TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("payroll.csv"), """
+                idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
+                acme-w1,w1,1.00,USD,011000015,123,Ann
+                """);
+        AtomicInteger writeCount = new AtomicInteger();
+        ScriptedRouter router = new ScriptedRouter(directory, (endpoint, _) -> {
+            if (endpoint.endsWith("-lookups")) {
+                return ScriptedRouter.NOT_FOUND;
+            }
+            // The second reply is final, and ends the command.
+            return writeCount.incrementAndGet() == 1 ? ScriptedRouter.OVERLOADED : ScriptedRouter.NOT_FOUND;
+        });
+
+        router.runCommand("pay", path.toString(), "--retry-timeout=60");
+
+        assertThat(writeCount).hasValueLessThan(2);
     }
 }

@@ -23,6 +23,10 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
     /** As any item's reply, it makes a proxy answer the whole request with 429 and {@code Retry-After: 2}. */
     static final String THROTTLED = "<throttled>";
 
+    /** As any item's reply, it makes the router refuse the whole request with 503 and {@code Retry-After: 3600}. */
+    static final String OVERLOADED =
+            "{\"status\": 503, \"code\": \"overloaded\", \"detail\": \"full\", \"outcome\": \"not_committed\"}";
+
     /** Every other request is answered as for a manifest that has all keys. */
     private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
 
@@ -53,7 +57,8 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
                         .flatMap(JsonNode::valueStream)
                         .map(item -> itemHandler.apply(path, item))
                         .collect(Collectors.joining(",", "{\"results\": [", "]}"));
-        byte[] body = reply.getBytes(StandardCharsets.UTF_8);
+        boolean isOverloaded = reply.contains(OVERLOADED);
+        byte[] body = (isOverloaded ? OVERLOADED : reply).getBytes(StandardCharsets.UTF_8);
         try (exchange) {
             if (reply.contains(THROTTLED)) {
                 exchange.getResponseHeaders().add("Retry-After", "2");
@@ -62,7 +67,11 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
             }
             exchange.getResponseHeaders()
                     .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
-            exchange.sendResponseHeaders(200, body.length);
+            if (isOverloaded) {
+                exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+                exchange.getResponseHeaders().add("Retry-After", "3600");
+            }
+            exchange.sendResponseHeaders(isOverloaded ? 503 : 200, body.length);
             exchange.getResponseBody().write(body);
         }
     }
