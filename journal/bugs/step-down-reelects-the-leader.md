@@ -10,6 +10,8 @@
 
 With the first change alone, 2 of 44 starts missed a limit of 9 s, against 5 of 31 without it. Those ensembles ran in parallel and sometimes took each other's ports, so the figures overstate both rates.
 
+A model, testing that fix, found a second cause. In an epoch without a transaction, only the leader has a zxid of that epoch, so there is no tie. The leader now commits one write before it steps down.
+
 **Cost.** An unstable third site can cause three elections in about a minute instead of one.
 
-**Test.** That test, which showed the fault only in some runs.
+**Test.** That test, which showed the fault only in some runs, and `ZooKeeperStoreTest.commitsInTheInterimEpochSoThatTheLastMemberTiesWithTheLeader`.

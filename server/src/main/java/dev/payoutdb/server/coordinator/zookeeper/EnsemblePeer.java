@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -27,6 +29,7 @@ final class EnsemblePeer extends QuorumPeer {
                     + "|Failed to process transaction|Unsupported Txn|is older than the last zxid|is less than the current epoch|^Found .* in .*Epoch");
 
     private final CompletableFuture<EnsemblePeer> started;
+    private volatile OptionalLong epochWriteStartNanos = OptionalLong.empty();
 
     EnsemblePeer(CompletableFuture<EnsemblePeer> started) throws SaslException {
         this.started = started;
@@ -91,14 +94,36 @@ final class EnsemblePeer extends QuorumPeer {
     /** ZooKeeper renames the epoch files into place, and does not fsync their directory. */
     @Override
     public void setAcceptedEpoch(long epoch) throws IOException {
-        super.setAcceptedEpoch(epoch);
-        Directories.syncDirectory(getTxnFactory().getSnapDir().toPath());
+        writeEpochFile(() -> super.setAcceptedEpoch(epoch));
     }
 
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
-        super.setCurrentEpoch(epoch);
-        Directories.syncDirectory(getTxnFactory().getSnapDir().toPath());
+        writeEpochFile(() -> super.setCurrentEpoch(epoch));
+    }
+
+    @FunctionalInterface
+    private interface FileWrite {
+        void run() throws IOException;
+    }
+
+    private void writeEpochFile(FileWrite write) throws IOException {
+        epochWriteStartNanos = OptionalLong.of(System.nanoTime());
+        try {
+            write.run();
+            Directories.syncDirectory(getTxnFactory().getSnapDir().toPath());
+        } finally {
+            epochWriteStartNanos = OptionalLong.empty();
+        }
+    }
+
+    /** A winner whose disk stalls must not answer votes as the leader, or its followers return after each {@code initLimit}. */
+    @Override
+    public synchronized ServerState getPeerState() {
+        ServerState state = super.getPeerState();
+        long limitNanos = TimeUnit.MILLISECONDS.toNanos((long) getTickTime() * getInitLimit() / 2);
+        boolean isStalled = epochWriteStartNanos.stream().anyMatch(start -> System.nanoTime() - start > limitNanos);
+        return (state == ServerState.LEADING && isStalled) ? ServerState.LOOKING : state;
     }
 
     /** Returns whether this member leads a quorum, or has synced with a leader that does. */

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +36,8 @@ final class LeaderPreference {
         this.notBeforeNanos = nowNanos;
     }
 
-    void stepDownIfDue(long nowNanos) {
+    /** {@code writeBarrier} starts a write that changes no data, and must not block. */
+    void stepDownIfDue(long nowNanos, Runnable writeBarrier) {
         Leader leader = peer.leader;
         if (leader == null || !peer.isServing() || peer.getMyId() == EnsembleConfig.MEMBER_COUNT) {
             idleSinceNanos = nowNanos;
@@ -46,6 +48,9 @@ final class LeaderPreference {
         if (syncedCount < EnsembleConfig.MEMBER_COUNT - 1 || leader.getLastProposed() != lastZxid) {
             lastZxid = leader.getLastProposed();
             idleSinceNanos = nowNanos;
+        } else if (ZxidUtils.getCounterFromZxid(lastZxid) == 0) {
+            // Until the epoch has a transaction, only the leader has a zxid of it, and would win again.
+            writeBarrier.run();
         } else if (nowNanos - idleSinceNanos >= REQUIRED_IDLE_NANOS && nowNanos - notBeforeNanos >= 0) {
             LOG.info("ZooKeeper serverId={} steps down in favor of the last member", peer.getMyId());
             attemptCount++;

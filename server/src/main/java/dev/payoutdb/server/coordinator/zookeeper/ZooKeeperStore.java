@@ -317,7 +317,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
                 while (!current.waitUntilBroken(LEADER_CHECK_INTERVAL_MS)) {
                     gracePeriod.recordConnection(System.nanoTime());
                     checkOpenLog();
-                    leaderPreference.stepDownIfDue(System.nanoTime());
+                    leaderPreference.stepDownIfDue(System.nanoTime(), () -> readCluster(true, _ -> {}));
                 }
                 gracePeriod.recordDisconnection(System.nanoTime());
                 LOG.info("ZooKeeper memberIndex={} has left its quorum", config.memberIndex());

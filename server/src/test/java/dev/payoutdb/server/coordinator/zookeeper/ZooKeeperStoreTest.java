@@ -16,9 +16,12 @@ import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.server.security.TestAuthority;
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -37,6 +40,9 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.apache.zookeeper.common.X509Util;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +129,57 @@ class ZooKeeperStoreTest {
 
         ensemble.isolateMember(-1);
         assertThat(readCluster(CENTRAL).getShardsMap().values()).hasSize(40).containsOnly(createRecord(2, 1));
+    }
+
+    @Test
+    void electsAnotherLeaderWhenTheWinnersDiskStalls() throws Exception {
+        ensemble.startMembers(EAST, WEST, CENTRAL);
+        ensemble.waitUntilCentralLeads();
+        EnsemblePeer central = ensemble.getStore(CENTRAL).getPeer();
+        // Opening a FIFO for writing blocks until it has a reader.
+        File epochFile = new File(central.getTxnFactory().getSnapDir(), "acceptedEpoch.tmp");
+        assertThat(new ProcessBuilder("mkfifo", epochFile.getPath()).start().waitFor())
+                .isZero();
+        try {
+            await().atMost(TestEnsemble.TIMEOUT)
+                    .until(() -> central.leader.getForwardingFollowers().size() == 2);
+            long initialEpoch = central.getCurrentEpoch();
+            central.setPeerState(ServerState.LOOKING);
+            central.leader.getForwardingFollowers().forEach(LearnerHandler::shutdown);
+
+            await().atMost(TestEnsemble.TIMEOUT)
+                    .until(() -> ensemble.getStore(WEST).getPeer().getCurrentEpoch() > initialEpoch);
+
+            assertThat(central.getPeerState()).isNotEqualTo(ServerState.LEADING);
+            takeEpochs(WEST, 1);
+        } finally {
+            try (RandomAccessFile _ = new RandomAccessFile(epochFile, "rw")) {
+                Files.deleteIfExists(epochFile.toPath());
+            }
+        }
+    }
+
+    @Test
+    void commitsInTheInterimEpochSoThatTheLastMemberTiesWithTheLeader() throws Exception {
+        ensemble.startMembers(EAST, WEST, CENTRAL);
+        ensemble.waitUntilCentralLeads();
+        waitUntilContinuous(EAST, WEST, CENTRAL);
+        takeEpochs(WEST, 1);
+        EnsemblePeer central = ensemble.getStore(CENTRAL).getPeer();
+        long initialEpoch = central.getCurrentEpoch();
+        ensemble.isolateMember(CENTRAL);
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> ensemble.getStore(WEST).isLeader()
+                        || ensemble.getStore(EAST).isLeader());
+
+        ensemble.isolateMember(-1);
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(
+                        central::getLastLoggedZxid,
+                        zxid -> ZxidUtils.getEpochFromZxid(zxid) > initialEpoch
+                                && ZxidUtils.getCounterFromZxid(zxid) > 0);
+        ensemble.waitUntilCentralLeads();
     }
 
     @Test
