@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * Applies the records that withdraw payouts. Whether a payout is still unsent is decided here, in log order, so either
@@ -40,21 +41,30 @@ final class CancellationTransitions {
         }
     }
 
-    /** Derives {@code cancelled_by_key} for the rules before version 4, whose sweeps copied the pay run's attribution. */
-    void markCancellationsByKey(RecordStamp stamp) {
-        HistoryIndexes indexes = state.tables.historyIndexes;
-        for (List<IndexEntry> entries = indexes.scanState(PayoutState.CANCELLED, 0, SCAN_LIMIT);
+    /**
+     * Derives the flags that the rules before version 4 lack. Their sweeps copied the pay run's attribution, and their
+     * cancellations reported uncertain payouts as too late.
+     */
+    void markEarlierCancellations(RecordStamp stamp) {
+        markIndexedPayouts(
+                after -> state.tables.historyIndexes.scanState(PayoutState.CANCELLED, after, SCAN_LIMIT), stamp);
+        markIndexedPayouts(after -> state.scanAwaitingReceipt(after, SCAN_LIMIT), stamp);
+    }
+
+    private void markIndexedPayouts(LongFunction<List<IndexEntry>> scanAfter, RecordStamp stamp) {
+        for (List<IndexEntry> entries = scanAfter.apply(0);
                 !entries.isEmpty();
-                entries = indexes.scanState(
-                        PayoutState.CANCELLED, entries.getLast().position(), SCAN_LIMIT)) {
-            for (IndexEntry entry : entries) {
-                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
-                if (payout.hasCancelledBy()
-                        && !payout.getCancelledBy()
-                                .equals(state.tables.payRuns.findCancellation(payout.getEvidence()))) {
-                    updater.updateWithoutVersion(payout, stamp, row -> row.setCancelledByKey(true));
-                }
-            }
+                entries = scanAfter.apply(entries.getLast().position())) {
+            entries.forEach(entry -> markEarlierCancellation(state.getPayoutView(entry.idempotencyKey()), stamp));
+        }
+    }
+
+    private void markEarlierCancellation(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+        Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
+        if (payout.hasCancelledBy() && !payout.getCancelledBy().equals(runCancellation)) {
+            updater.updateWithoutVersion(payout, stamp, row -> row.setCancelledByKey(true));
+        } else if (!payout.hasCancelledBy() && runCancellation != null) {
+            updater.updateWithoutVersion(payout, stamp, row -> row.setCancellationSuperseded(true));
         }
     }
 

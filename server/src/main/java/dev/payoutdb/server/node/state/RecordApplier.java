@@ -158,7 +158,7 @@ final class RecordApplier {
     private void repairEarlierRowsOnce(RecordStamp stamp) {
         if (state.usesRulesOfVersion4() && !state.tables.header.getReturnsRepaired()) {
             state.tables.header.setReturnsRepaired(true);
-            cancellations.markCancellationsByKey(stamp);
+            cancellations.markEarlierCancellations(stamp);
             returnRepair.repairAll(stamp);
         }
     }

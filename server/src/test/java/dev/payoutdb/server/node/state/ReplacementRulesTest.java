@@ -217,13 +217,7 @@ class ReplacementRulesTest {
         }
         cancelRun(REISSUE_KEY);
 
-        startEpoch(4);
-        applyRecord(
-                state,
-                LogRecord.newBuilder()
-                        .setLedgerUpdate(LedgerUpdate.newBuilder()
-                                .setStep(LedgerUpdate.Step.PROMOTED)
-                                .setLedgerEpoch(state.getApplied().getEpoch())));
+        upgradeRules();
 
         assertThat(CancellationGroup.classify(state.getPayout(REISSUE_KEY)))
                 .isEqualTo(isCancelledByKey ? CancellationGroup.CANCELLED_EARLIER : CancellationGroup.STOPPED);
@@ -281,6 +275,17 @@ class ReplacementRulesTest {
         applyReturn("original");
 
         assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
+    }
+
+    @Test
+    void owesAResolvedWageThatRelease040CalledTooLate() {
+        setRulesVersion(state, 3);
+        cancelRun("original");
+        upgradeRules();
+
+        cancelRun("original");
+
+        assertThat(CancellationGroup.classify(state.getPayout("original"))).isEqualTo(CancellationGroup.UNDECIDED);
     }
 
     @Test
@@ -380,6 +385,16 @@ class ReplacementRulesTest {
 
         assertThat(findRefusal("returned", Reissues.deriveKey("returned")).orElse(""))
                 .contains("0.4.0");
+    }
+
+    private void upgradeRules() {
+        startEpoch(4);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setLedgerUpdate(LedgerUpdate.newBuilder()
+                                .setStep(LedgerUpdate.Step.PROMOTED)
+                                .setLedgerEpoch(state.getApplied().getEpoch())));
     }
 
     private void startForcedEpoch() {
