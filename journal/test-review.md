@@ -19,6 +19,7 @@ have changed only with the promised behavior. It also settled the tests that wer
 | `stopsSendingTheExpectationToAProviderThatLacksIt` | Expects two `Expect` headers after silence | Stricter: it now checks the first result, and that no body was written. |
 | `MessagePolicyTest` | A gateway relays reads | [Changed behavior](bugs/cancellation-not-relayed.md). A new row keeps a refused case. |
 | `PayRunAudit`, `ResultTransitionsTest` | A failed payout with a conflicting receipt is owed | Changed behavior. Both still compare exactly. |
+| `PayRunAudit`, later, in `c9ebcdfc` | A wage for which its run's cancellation was [too late](bugs/returned-too-late-payout-not-owed.md) is owed | **Weaker**, as another model found. The oracle copied `cancellation_superseded`, so it accepted either answer for most run-cancelled rows with a payment in their chain. It has one expected answer again, and reads neither that flag nor `cancelled_by_key`. The simulation records each committed record's row changes. A run-cancelled row can be owed only if it or a predecessor was paid, or had a paying conflict, at or after the record that cancelled it. As before, states, receipts and write-offs come from the nodes' rows. A mutant that never sets the flag fails seed 12004486. One that sets it on every stopped reissue of a returned wage fails seeds 13600179 and 13600369, which it passed with the copied flag. |
 | `ForcedScenario`, `OperatorRoutine`, `FailoverIT`, `OperatorCases`, `CancellationTest` | Resume after a forced sign-off | Changed behavior. `batch-before-lost-orders` checks the pause. |
 | `ReconciliationSourceTest` | Puts its uncertain payout into the gap | Changed behavior: older ones are not looked up. `EarlierOutcomeTest` covers them. |
 | `ForcedFailoverTest` | Lets the replies to a registration through | As strict. That message is new, and the survey is still held. |

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,11 @@ final class ReplicaAudit {
     private ReplicaAudit() {}
 
     static void verifyReplicas(SimulatedCluster cluster, int shard, ShardListing listing) {
+        ShardHistory history = cluster.getMonitor().getHistory(shard);
+        Set<String> owedKeys = PayRunAudit.computeOwedKeys(listing.payouts(), history);
         for (Machine node : cluster.getNodes(shard)) {
             if (node.isRunning()) {
                 ShardState state = new ShardState(node.getStore().copyVisible(), ClusterConfig.CLUSTER_ID, shard);
-                ShardHistory history = cluster.getMonitor().getHistory(shard);
                 verify(
                         state.getApplied().getPosition() == history.getCommittedPosition()
                                 && history.isCommitted(state.getApplied())
@@ -44,7 +46,7 @@ final class ReplicaAudit {
                         history.getCommittedPosition());
                 verifyRows(node.getName(), state, history, listing);
                 verifyIndexes(node.getName(), state, listing);
-                PayRunAudit.verifyAggregates(state, listing.payouts());
+                PayRunAudit.verifyAggregates(state, listing.payouts(), owedKeys);
             }
         }
     }

@@ -19,6 +19,7 @@ import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.witness.Witness;
 import dev.payoutdb.simulation.external.SimulatedEnsemble;
 import dev.payoutdb.simulation.history.KnownChunk;
+import dev.payoutdb.simulation.history.PayoutChangeObserver;
 import dev.payoutdb.simulation.runtime.PowerCut;
 import dev.payoutdb.simulation.runtime.SimulatedDisk;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
@@ -393,6 +394,11 @@ public final class Machine {
             case NODE -> {
                 LogStore logStore = openObservedJournal();
                 node = createNode(environment, logStore);
+                if (!foreign) {
+                    node.getState()
+                            .addListener(new PayoutChangeObserver(
+                                    cluster.getMonitor().getHistory(spec.shard())));
+                }
                 stopAction = onStopped -> getNode().prepareStop(() -> {
                     getNode().stop();
                     logStore.close();

@@ -7,8 +7,12 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.RecordList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A chunk that some node has appended, committed or not. */
@@ -20,6 +24,7 @@ public final class KnownChunk {
     private final Set<DiskId> bodyHolders = new LinkedHashSet<>();
     private final Set<DiskId> unverifiedBodyHolders = new LinkedHashSet<>();
     private final Set<DiskId> truncatedWhileUncommitted = new LinkedHashSet<>();
+    private final Map<Long, Map<String, PayoutChange>> payoutChangesByPosition = new HashMap<>();
 
     /** One disk of a process. The generation rises whenever the process loses data that it had fsynced. */
     public record DiskId(String processName, int generation) {}
@@ -62,6 +67,16 @@ public final class KnownChunk {
     /** Returns the disks whose log cut this chunk off before it was committed, and has not taken its bodies since. */
     public Set<DiskId> getTruncatedWhileUncommitted() {
         return truncatedWhileUncommitted;
+    }
+
+    void recordPayoutChange(PayoutChange change) {
+        payoutChangesByPosition
+                .computeIfAbsent(change.position(), _ -> new LinkedHashMap<>())
+                .put(change.idempotencyKey(), change);
+    }
+
+    Collection<PayoutChange> getPayoutChanges(long position) {
+        return payoutChangesByPosition.getOrDefault(position, Map.of()).values();
     }
 
     LogPoint getPrevious() {

@@ -61,6 +61,13 @@ public final class ShardHistory {
         return Collections.unmodifiableList(committed);
     }
 
+    /** Returns the row changes that nodes have made for the committed records, in log order. */
+    public List<PayoutChange> listPayoutChanges() {
+        return committed.stream()
+                .flatMap(record -> record.chunk().getPayoutChanges(record.position()).stream())
+                .toList();
+    }
+
     public boolean isCommitted(LogPoint point) {
         return point.getPosition() == 0
                 || (point.getPosition() <= committed.size()
