@@ -122,3 +122,8 @@ The author had read two of the failing traces. To test that explanation, 200 res
 
 So each failure needs a message of the lost history to reach a new process on a disk of that same history, which rightly takes it for its own.
 A restore begins by stopping the old cluster, and no connection outlasts both its ends. An old process that keeps running could send such a message, but that breaks the restore's first step.
+
+## `replay-point-too-high` and snapshots
+
+Seed 13800159 failed this check, although the ledger was right. A node had copied records from a witness, lost its disk, and then received them in another node's snapshot.
+The check still counted them as known only from a witness. It now forgets them when the node installs a snapshot that another node has sent.

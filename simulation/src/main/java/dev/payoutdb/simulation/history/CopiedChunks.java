@@ -5,6 +5,7 @@ import static dev.payoutdb.simulation.runtime.Violation.verify;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 final class CopiedChunks {
     private final NavigableMap<Long, Long> epochsByFirstPosition = new TreeMap<>();
     private final Set<Long> ownEpochs = new HashSet<>();
+    private final Set<LogPoint> snapshotPoints = new HashSet<>();
     private long coveredPosition;
 
     void recordAppend(LogChunk chunk) {
@@ -27,6 +29,17 @@ final class CopiedChunks {
     void recordFetchReply(FetchReply reply) {
         coverThrough(reply.getPrevious().getPosition());
         reply.getChunksList().forEach(chunk -> coverThrough(Protos.getLastPosition(chunk)));
+    }
+
+    void recordSnapshotPage(LogPoint applied) {
+        snapshotPoints.add(applied);
+    }
+
+    /** A log that restarts at the point of another node's snapshot has the earlier records from that node. */
+    void recordReset(LogPoint base) {
+        if (snapshotPoints.remove(base)) {
+            coverThrough(base.getPosition());
+        }
     }
 
     /** Registers that replication has reached {@code position}, or that the node has committed it as a primary. */

@@ -218,6 +218,7 @@ final class ObservedLogStore implements LogStore {
         @Override
         public void reset(LogPoint base) {
             monitor.countPath(isNode ? "node.log-reset" : "witness.log-reset");
+            monitor.getCopiedChunks(disk.processName()).recordReset(base);
             log.reset(base);
             checkBase();
         }

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WitnessStatus;
@@ -194,6 +195,12 @@ public final class ProtocolMonitor {
                     verifyCommitted(packet, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
                 }
             }
+            case SNAPSHOT_PAGE ->
+                getCopiedChunks(packet.destination())
+                        .recordSnapshotPage(Protos.parse(
+                                        StateHeader.parser(),
+                                        envelope.getSnapshotPage().getHeader())
+                                .getApplied());
             case SWITCHOVER_OFFER ->
                 getCopiedChunks(packet.destination())
                         .coverThrough(envelope.getSwitchoverOffer().getEndPosition());
