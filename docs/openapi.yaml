@@ -1420,6 +1420,10 @@ components:
             recorded_at: {$ref: '#/components/schemas/Time'}
         cancellation: {$ref: '#/components/schemas/Attribution', description: Who stopped it or its pay run.}
         write_off: {$ref: '#/components/schemas/Attribution'}
+        cancellation_group:
+          description: Present if the state is `cancelled`. What the payout means for a corrected file, if its pay run is cancelled.
+          type: string
+          enum: [stopped, cancelled_earlier, undecided, too_late, superseded]
         conflict:
           description: Present while a receipt conflicts with the payout or its resolution, and no operator has settled that.
           type: boolean

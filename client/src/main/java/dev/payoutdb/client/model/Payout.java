@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param bankReturn set if the bank paid it and the money came back; the state is then declined
  * @param conflict whether a receipt conflicts with the payout, and no operator has reviewed that
  * @param cancellation who stopped the payout or its pay run before it was sent
+ * @param cancellationGroup null unless the state is cancelled
  */
 public record Payout(
         String idempotencyKey,
@@ -49,7 +50,8 @@ public record Payout(
         @Nullable List<ConflictingReceipt> conflictingReceipts,
         @Nullable Attribution conflictSettlement,
         @Nullable Attribution cancellation,
-        @Nullable Attribution writeOff) {
+        @Nullable Attribution writeOff,
+        @Nullable CancellationGroup cancellationGroup) {
     /** Creates a payout that is in no pay run, and has no return, conflict or cancellation. */
     public Payout(
             String idempotencyKey,
@@ -99,6 +101,7 @@ public record Payout(
                 null,
                 null,
                 false,
+                null,
                 null,
                 null,
                 null,

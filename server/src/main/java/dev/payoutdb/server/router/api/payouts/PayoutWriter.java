@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.common.base.Strings;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
@@ -12,12 +13,14 @@ import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Writes payouts as JSON, with the account number masked. */
@@ -97,6 +100,11 @@ public final class PayoutWriter {
         writeBankResult(json, payout);
         writeAttributionIfPresent(json, "cancellation", payout.getCancelledBy());
         writeAttributionIfPresent(json, "write_off", payout.getWrittenOffBy());
+        if (payout.getState() == PayoutState.CANCELLED) {
+            json.writeStringField(
+                    "cancellation_group",
+                    CancellationGroup.classify(payout).name().toLowerCase(Locale.ROOT));
+        }
         writeAttributionIfPresent(json, "conflict_settlement", payout.getConflictSettledBy());
     }
 
