@@ -40,7 +40,10 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkReplacedAmountOfStoppedChain,
                 this::checkTooLateRowWithLaterPayouts,
                 this::checkTooLateRowBeforeLaterPayoutOfItsRun,
-                this::checkRefusalAfterLinkedCorrection);
+                this::checkRefusalAfterLinkedCorrection,
+                this::checkRepaidRowCancelledByKey,
+                this::checkWriteOffWithReasonOfCancellation,
+                this::checkExpenseBeforeCancellation);
     }
 
     @Test
@@ -71,6 +74,46 @@ class CorrectedFileIT extends AbstractCommandTest {
         startCluster(createOptions(), "east");
         cancelRunBeforeExpenses();
         runCommand(0, "pay", writePayroll("next-t1,t1,9.50\nnext-t2,t2,9.50\n"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A payout of any amount after the cancellation counts as a corrected wage",
+            withExceptions = AssertionError.class)
+    void refusesTooLateRowAfterExpensesOfStoppedAccounts() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("t", "wrong-t1,t1,9.50\n", "wrong-t2,t2,9.50\n");
+        runCommand(0, "pay", writePayroll("expense-t2,t2,1.20\n"));
+        assertRefusal("fixed-t1,t1,9.50\nfixed-t2,t2,9.50\n", "wrong-t1");
+    }
+
+    private void checkRepaidRowCancelledByKey() throws IOException {
+        runCommand(0, "pay", writePayroll("wrong-x1,x1,9.50\n"), "--pay-run=x", "--wait");
+        submitCancelledPayout(createRequest("x", "wrong-x", 950, null));
+        runCommand(0, "pay", writePayroll("urgent-x,x,9.75\n"));
+        runCommand(4, "pay-run", "cancel", "x", "--reason=test", "--yes");
+        assertRefusal("fixed-x1,x1,9.50\n", "wrong-x1");
+    }
+
+    private void checkWriteOffWithReasonOfCancellation() throws IOException {
+        cancelRun("y", "wrong-y1,y1,9.50\n", "wrong-y2,y2,9.50\nwrong-y3,y3,9.50\n");
+        runCommand(0, "write-off", "wrong-y2", "--reason=test", "--yes");
+        assertRefusal("fixed-y2,y2,9.50\nfixed-y3,y3,9.50\n", "wrong-y2");
+        assertThat(runCommand(4, "pay-run", "cancel", "y", "--reason=test", "--yes")
+                        .output())
+                .contains("wrong-y1", "wrong-y2")
+                .doesNotContain("wrong-y3");
+    }
+
+    private void checkExpenseBeforeCancellation() throws IOException {
+        runCommand(0, "pay", writePayroll("wrong-z1,z1,9.50\n"), "--pay-run=z", "--wait");
+        runWhilePaused(() -> {
+            client.openSession().submitPayout(createRequest("z", "wrong-z", 950, null));
+            client.openSession()
+                    .submitPayout(createRequest("z", "expense-z", 120, null).withPayRunId("expenses"));
+            runCommand(4, "pay-run", "cancel", "z", "--reason=test", "--yes");
+        });
+        assertRefusal("fixed-z1,z1,9.50\nfixed-z,z,9.50\n", "wrong-z1");
     }
 
     private void checkReplacedAmountOfStoppedChain() throws IOException {

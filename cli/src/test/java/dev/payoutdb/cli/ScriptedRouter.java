@@ -11,11 +11,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Answers each item of a bulk request with the JSON that {@code itemHandler} returns for the request's path and that item. */
-record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemHandler) {
+/** Answers each item of a bulk request with the JSON that {@code itemHandler} returns for the request's path and that item.
+ * {@code payRunHandler} returns the reply for a path under {@code /v1/pay-runs/}. */
+record ScriptedRouter(
+        Path directory, BiFunction<String, JsonNode, String> itemHandler, Function<String, String> payRunHandler) {
     static final String UNAVAILABLE =
             "{\"error\": {\"status\": 503, \"code\": \"shard_unavailable\", \"detail\": \"down\"}}";
     static final String NOT_FOUND = "{\"error\": {\"status\": 404, \"code\": \"not_found\", \"detail\": \"absent\"}}";
@@ -27,15 +30,23 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
     static final String OVERLOADED =
             "{\"status\": 503, \"code\": \"overloaded\", \"detail\": \"full\", \"outcome\": \"not_committed\"}";
 
-    /** Every other request is answered as for a manifest that has all keys. */
+    /** By default, every other request is answered as for a manifest that has all keys. */
     private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
 
+    ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemHandler) {
+        this(directory, itemHandler, _ -> MANIFEST);
+    }
+
     CommandRun runCommand(String... arguments) throws IOException {
+        return launchCommand(CommandRun::run, arguments);
+    }
+
+    CommandRun launchCommand(Function<String[], CommandRun> launcher, String... arguments) throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::sendReply);
         server.start();
         try {
-            return CommandRun.run(Stream.concat(
+            return launcher.apply(Stream.concat(
                             Stream.of(arguments),
                             Stream.of(
                                     "--url=http://127.0.0.1:"
@@ -50,7 +61,7 @@ record ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemH
     private void sendReply(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
         String reply = path.startsWith("/v1/pay-runs/")
-                ? MANIFEST
+                ? payRunHandler.apply(path)
                 : new ObjectMapper()
                         .readTree(exchange.getRequestBody())
                         .valueStream()

@@ -65,14 +65,36 @@ class UnansweredCheckTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Only the first 1,000 rows are compared with their ignored cells, and the others do not wait for them",
-            withExceptions = AssertionError.class)
     void sendsNoRowWithIgnoredKeyColumnAfterUnavailableSample() throws IOException {
         repeatFileWithoutKeyColumn(ScriptedRouter.UNAVAILABLE, 60);
 
         assertThat(writeCount).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"idempotency_key,W1020,--retry-timeout=0", "payment_id,w1020,--pay-run=january"})
+    void refusesOnlyPaidRowAfterSampleOfNewAccounts(String keyColumn, String lastAccountId, String option)
+            throws IOException {
+        Path path = Files.writeString(
+                directory.resolve("payroll.csv"),
+                "team," + keyColumn + ",account_id,amount,currency,routing_number,account_number,holder_name\n"
+                        + IntStream.rangeClosed(0, 1_020)
+                                .mapToObj(index -> index < 1_020 ? "w" + index : lastAccountId)
+                                .map("sales,wage-%1$s,%1$s,1.00,USD,011000015,123,Ann\n"::formatted)
+                                .collect(Collectors.joining()));
+        ScriptedRouter router = new ScriptedRouter(directory, (endpoint, item) -> switch (item.asText()) {
+            case "w1020" -> "{\"idempotency_keys\": [\"wage-w1020\"]}";
+            case "wage-w1020" ->
+                PAYOUT.formatted(
+                        "wage-w1020",
+                        "\"state\": \"paid\", \"destination\": {\"routing_number\": \"011000015\", \"account_number\": \"123\", \"holder_name\": \"Ann\"}");
+            default -> endpoint.endsWith("-lookups") ? ScriptedRouter.NOT_FOUND : refuseWrite();
+        });
+
+        CommandRun run = router.runCommand("pay", path.toString(), option);
+
+        assertThat(writeCount).hasValue(0);
+        assertThat(run.expectExit(5).errorOutput()).contains("wage-w1020").doesNotContain("column team has");
     }
 
     /** Every row is paid under its {@code batch_line}. The first lookup of each of the first 1,000 accounts gets {@code firstReply}. */

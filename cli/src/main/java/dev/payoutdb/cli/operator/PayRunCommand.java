@@ -10,6 +10,7 @@ import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Attribution;
+import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
@@ -256,8 +257,7 @@ public final class PayRunCommand {
                     payout.replacedBy() != null
                             ? run.replacedElsewhereCount() > 0
                             : payout.state() == PayoutState.DECLINED
-                                    || (payout.writeOff() != null
-                                            && !payout.writeOff().equals(run.cancellation()));
+                                    || payout.cancellationGroup() == CancellationGroup.TOO_LATE;
             };
         }
     }

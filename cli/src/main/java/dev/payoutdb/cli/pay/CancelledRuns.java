@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.pay;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
@@ -9,6 +10,7 @@ import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.AccountKeys;
+import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
@@ -23,11 +25,13 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +45,21 @@ final class CancelledRuns {
     private static final int STOPPED_SAMPLE_COUNT = 1_000;
     private static final int HISTORY_LENGTH = 8;
 
-    /** A cancelled run that no later run has corrected. */
-    private record OpenRun(PayRun summary, boolean hasStoppedPayouts) {}
+    private static final Duration UNDECIDED_RUN_TTL = Duration.ofSeconds(1);
 
-    /** {@code payout} pays a wage of the cancelled run {@code runId}. A replacement may be outside that run. */
-    record TooLatePayout(Payout payout, String runId) {}
+    /**
+     * A cancelled run that is not known to be corrected.
+     *
+     * @param isUndecided whether an unavailable shard may change the result, which is then cached only until {@code expiresAtNanos}
+     */
+    private record OpenRun(PayRun summary, boolean hasStoppedPayouts, boolean isUndecided, long expiresAtNanos) {}
+
+    /**
+     * {@code payout} pays a wage of the cancelled run {@code runId}. A replacement may be outside that run.
+     *
+     * @param isRunUndecided whether an unavailable shard is needed to decide if the run is corrected
+     */
+    record TooLatePayout(Payout payout, String runId, boolean isRunUndecided) {}
 
     private final @Nullable String payRun;
     private final Map<String, Optional<OpenRun>> openRunsById = new ConcurrentHashMap<>();
@@ -124,7 +138,7 @@ final class CancelledRuns {
                 .toList();
         // The stopped replacement of an earlier run's wage is repeated with replaces, so it accounts for no new row.
         List<Payout> stoppedPayouts = runChains.stream()
-                .filter(chain -> chain.streamEffectivePayouts().allMatch(payout -> isStopped(payout, run.summary())))
+                .filter(chain -> chain.streamEffectivePayouts().allMatch(CancelledRuns::isStopped))
                 // A chain accounts for one row, so its replaced amounts do not count.
                 .filter(chain -> hasEqualAmount(chain.payouts().getLast(), request))
                 .map(chain -> chain.payouts().getFirst())
@@ -152,11 +166,11 @@ final class CancelledRuns {
         }
         return runChains.stream()
                 .flatMap(PayoutChain::streamEffectivePayouts)
-                .filter(payout -> !isStopped(payout, run.summary()))
+                .filter(payout -> !isStopped(payout))
                 .filter(payout -> run.hasStoppedPayouts()
                         || payout.createdAt().plus(CORRECTION_PERIOD).isAfter(Instant.now()))
                 .findFirst()
-                .map(payout -> new TooLatePayout(payout, runId))
+                .map(payout -> new TooLatePayout(payout, runId, run.isUndecided()))
                 .orElse(null);
     }
 
@@ -179,6 +193,16 @@ final class CancelledRuns {
                 stoppedRunIds.add(runId);
             }
         }
+    }
+
+    /** Makes the next check read again the runs that an unavailable shard has left undecided. */
+    void evictUndecidedRuns() {
+        long nowNanos = System.nanoTime();
+        openRunsById
+                .values()
+                .removeIf(run -> run.isPresent()
+                        && run.get().isUndecided()
+                        && nowNanos - run.get().expiresAtNanos() > 0);
     }
 
     boolean hasStoppedRun() {
@@ -212,23 +236,28 @@ final class CancelledRuns {
     }
 
     /** The cancellation of a run writes off those of its payouts that an operator has resolved as cancelled. */
-    private static boolean isStopped(Payout payout, PayRun run) {
-        return !EarlierPayments.mayPayWorker(payout)
-                || (payout.state() == PayoutState.CANCELLED && Objects.equals(payout.writeOff(), run.cancellation()));
+    private static boolean isStopped(Payout payout) {
+        return !EarlierPayments.mayPayWorker(payout) || payout.cancellationGroup() == CancellationGroup.STOPPED;
     }
 
-    /** A run counts as corrected once most of its stopped accounts have a later payout. The available shards decide that. */
+    /** A run counts as corrected once most of its stopped accounts have a payout after the cancellation. That needs every shard. */
     private Optional<OpenRun> readOpenRun(PayoutdbClient client, String runId) {
+        long startedAtNanos = System.nanoTime();
         PayRunClient runClient = client.openSession().openPayRun(runId);
         PayRun summary = runClient.getPartialSummary();
         if (summary.cancellation() == null) {
             return Optional.empty();
         }
-        List<String> accountIds = sampleStoppedAccounts(runClient, summary);
+        AtomicBoolean isSamplePartial = new AtomicBoolean();
+        Map<String, Long> stoppedVersionsByAccount = sampleStoppedAccounts(runClient, _ -> isSamplePartial.set(true));
+        List<String> accountIds = List.copyOf(stoppedVersionsByAccount.keySet());
         List<AccountKeys> results =
                 client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, HISTORY_LENGTH);
         Map<String, List<String>> keysByAccount = new LinkedHashMap<>();
         for (int index = 0; index < results.size(); index++) {
+            if (results.get(index).error() != null) {
+                isSamplePartial.set(true);
+            }
             keysByAccount.put(
                     accountIds.get(index), requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
         }
@@ -242,25 +271,38 @@ final class CancelledRuns {
         long repaidCount = histories.stream()
                 .filter(history -> history.stream()
                         .takeWhile(payout -> !runId.equals(payout.payRunId()))
+                        .filter(payout -> payout.commit().position()
+                                > requireNonNull(stoppedVersionsByAccount.get(payout.accountId())))
                         .anyMatch(payout -> payout.state() == PayoutState.PAID
                                 || (payout.replacedBy() == null && EarlierPayments.mayPayWorker(payout))))
                 .count();
-        return 2 * repaidCount > histories.size()
-                ? Optional.empty()
-                : Optional.of(new OpenRun(summary, !accountIds.isEmpty()));
+        boolean isMajorityRepaid = 2 * repaidCount > histories.size();
+        // Stopped payouts concentrate on an unhealthy shard, so the other shards' accounts are no representative
+        // sample.
+        boolean isUndecided = isSamplePartial.get() && (isMajorityRepaid || accountIds.isEmpty());
+        if (isMajorityRepaid && !isUndecided) {
+            return Optional.empty();
+        }
+        // The TTL grows by the duration of this read, so that repeated reads take at most half of the time.
+        long nowNanos = System.nanoTime();
+        long expiresAtNanos = nowNanos + (nowNanos - startedAtNanos) + UNDECIDED_RUN_TTL.toNanos();
+        return Optional.of(new OpenRun(summary, isUndecided || !accountIds.isEmpty(), isUndecided, expiresAtNanos));
     }
 
-    /** Returns the stopped accounts with the lowest hashes. That sample is repeatable, and independent of the order of the rows. */
-    private static List<String> sampleStoppedAccounts(PayRunClient runClient, PayRun summary) {
-        TreeMap<Long, String> accountIdsByHash = new TreeMap<>();
-        runClient.listPayouts(PayoutState.CANCELLED).skipUnavailableShards(_ -> {}).stream()
-                .filter(payout -> isStopped(payout, summary))
+    /**
+     * Returns the stopped accounts with the lowest hashes, each with the version of its first stopped payout. That sample is repeatable,
+     * and independent of the order of the rows.
+     */
+    private static Map<String, Long> sampleStoppedAccounts(PayRunClient runClient, IntConsumer onSkippedShard) {
+        TreeMap<Long, Payout> payoutsByAccountHash = new TreeMap<>();
+        runClient.listPayouts(PayoutState.CANCELLED).skipUnavailableShards(onSkippedShard).stream()
+                .filter(payout -> payout.cancellationGroup() == CancellationGroup.STOPPED)
                 .forEach(payout -> {
-                    accountIdsByHash.put(hashKey(payout.accountId()), payout.accountId());
-                    if (accountIdsByHash.size() > STOPPED_SAMPLE_COUNT) {
-                        accountIdsByHash.pollLastEntry();
+                    payoutsByAccountHash.putIfAbsent(hashKey(payout.accountId()), payout);
+                    if (payoutsByAccountHash.size() > STOPPED_SAMPLE_COUNT) {
+                        payoutsByAccountHash.pollLastEntry();
                     }
                 });
-        return List.copyOf(accountIdsByHash.values());
+        return payoutsByAccountHash.values().stream().collect(Collectors.toMap(Payout::accountId, Payout::version));
     }
 }

@@ -57,6 +57,7 @@ final class ControlTotals {
     private final CsvInput input;
     private final PayrollOptions options;
     private final List<String> keyColumns;
+    private final List<String> instructionColumns;
     private final SplitAmounts splitAmounts;
     private final List<ExpectedTotal> totalRows = new ArrayList<>();
     private final Map<String, CurrencyRows> rowsByCurrency = new TreeMap<>();
@@ -64,10 +65,11 @@ final class ControlTotals {
     private CsvInput.@Nullable Row lastPayoutRow;
     private @Nullable PayoutRequest lastPayout;
 
-    ControlTotals(CsvInput input, PayrollOptions options, List<String> keyColumns) {
+    ControlTotals(CsvInput input, PayrollOptions options, List<String> keyColumns, List<String> instructionColumns) {
         this.input = input;
         this.options = options;
         this.keyColumns = keyColumns;
+        this.instructionColumns = instructionColumns;
         splitAmounts = new SplitAmounts(input);
     }
 
@@ -191,7 +193,10 @@ final class ControlTotals {
             mayBeCut = !isWholeBankNumber(column, request.destination());
         } else {
             // The other rows' lengths prove nothing: w1000 without its last character is as long as w999.
-            mayBeCut = column.equals("account_id") || column.equals("replaces") || keyColumns.contains(column);
+            mayBeCut = column.equals("account_id")
+                    || column.equals("replaces")
+                    || keyColumns.contains(column)
+                    || instructionColumns.contains(column);
         }
         if (mayBeCut) {
             throw input.createError(

@@ -3,7 +3,9 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Tasks;
@@ -25,6 +27,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,7 +35,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,9 @@ final class EarlierPayments {
     /** An account's newest payouts that are searched for a too-late wage, in a file that may correct a cancelled run. */
     private static final int CORRECTION_HISTORY_LENGTH = 100;
 
+    /** A batch holds the histories of {@link #CORRECTION_HISTORY_LENGTH} payouts for this many accounts at a time. */
+    private static final int HISTORY_PARTITION_SIZE = 50;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int LONG_HISTORY_LENGTH = 2_000;
     private static final int BATCH_SIZE = 1_000;
@@ -76,8 +81,8 @@ final class EarlierPayments {
     private final boolean allowsRepeatedWages;
     private final CancelledRuns cancelledRuns;
 
-    /** The cells of each sampled row that {@code pay} does not read, by column. */
-    private final Map<Long, Map<String, String>> sampledRows = new HashMap<>();
+    private final List<String> ignoredColumns;
+    private final Set<Long> sampledRowNumbers = new HashSet<>();
 
     private final BitSet uncheckedRowNumbers = new BitSet();
     private volatile boolean hasSamplePassed;
@@ -93,24 +98,25 @@ final class EarlierPayments {
     /** The rows of accounts without payouts whose lookups were all answered. */
     private final AtomicInteger newAccountRowCount = new AtomicInteger();
 
-    EarlierPayments(PayrollOptions options, boolean derivesKeys) {
+    EarlierPayments(PayrollOptions options, boolean derivesKeys, List<String> ignoredColumns) {
         payRun = options.payRun;
         allowsSimilarKeys = options.allowsSimilarKeys;
         allowsRepeatedWages = options.allowsRepeatedWages;
         cancelledRuns = new CancelledRuns(payRun);
         this.derivesKeys = derivesKeys;
+        this.ignoredColumns = ignoredColumns;
     }
 
-    void addRow(PayrollRow row, Supplier<Map<String, String>> ignoredCells) {
-        if (sampledRows.size() < SAMPLE_ROW_COUNT) {
-            sampledRows.put(row.rowNumber(), derivesKeys ? ignoredCells.get() : Map.of());
+    void addRow(PayrollRow row) {
+        if (sampledRowNumbers.size() < SAMPLE_ROW_COUNT) {
+            sampledRowNumbers.add(row.rowNumber());
         }
         uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
     }
 
     /** Every row counts as sampled until the whole sample has passed. */
     private boolean isSampled(PayrollRow row) {
-        return !hasSamplePassed || sampledRows.containsKey(row.rowNumber());
+        return !hasSamplePassed || sampledRowNumbers.contains(row.rowNumber());
     }
 
     /** A replacement needs no comparison, because a shard accepts only one, and only for a failed payout. */
@@ -293,7 +299,7 @@ final class EarlierPayments {
                 .filter(row -> !failedRowNumbers.contains(row.rowNumber()))
                 .forEach(row -> uncheckedRowNumbers.clear(Math.toIntExact(row.rowNumber())));
         int firstRowNumber = uncheckedRowNumbers.nextSetBit(0);
-        hasSamplePassed = !sampledRows.containsKey((long) firstRowNumber);
+        hasSamplePassed = !sampledRowNumbers.contains((long) firstRowNumber);
     }
 
     /** Returns the newest keys of each account of {@code rows}. The rows of an account that cannot be read get an error instead. */
@@ -360,6 +366,7 @@ final class EarlierPayments {
                             .limit(SHORT_HISTORY_LENGTH + 2L * accountRows.size())
                             .toList());
         }
+        cancelledRuns.evictUndecidedRuns();
         try {
             Map<String, List<Payout>> payoutsByAccount = CancelledRuns.readPayouts(client, keysByAccount);
             payoutsByAccount.values().forEach(history -> cancelledRuns.recordStoppedRuns(client, history));
@@ -369,31 +376,43 @@ final class EarlierPayments {
                         accountRows.getFirst().request().accountId(), List.of());
                 if (history.size() >= SHORT_HISTORY_LENGTH + 2 * accountRows.size() && cancelledRuns.hasStoppedRun()) {
                     uncoveredRows.addAll(accountRows);
+                } else {
+                    compareAccountRows(client, accountRows, history, errors);
                 }
             }
-            payoutsByAccount.putAll(CancelledRuns.readPayouts(
+            Map<String, List<String>> longHistories = readHistories(
                     client,
-                    readHistories(
-                            client,
-                            uncoveredRows,
-                            accountRows ->
-                                    Math.min(CORRECTION_HISTORY_LENGTH + 2 * accountRows.size(), Listing.MAX_PAGE_SIZE),
-                            errors)));
-            for (List<PayrollRow> accountRows : accounts) {
-                List<PayoutRequest> requests =
-                        accountRows.stream().map(PayrollRow::request).toList();
-                List<Payout> history =
-                        payoutsByAccount.getOrDefault(requests.getFirst().accountId(), List.of());
-                for (PayrollRow row : accountRows) {
-                    CancelledRuns.TooLatePayout payout =
-                            cancelledRuns.findRepeatedPayout(client, row.request(), requests, history);
-                    if (payout != null) {
-                        errors.put(row.rowNumber(), createCancelledRunRefusal(row, payout));
-                    }
-                }
+                    uncoveredRows,
+                    accountRows -> Math.min(CORRECTION_HISTORY_LENGTH + 2 * accountRows.size(), Listing.MAX_PAGE_SIZE),
+                    errors);
+            Map<String, List<PayrollRow>> rowsByAccount = uncoveredRows.stream()
+                    .collect(Collectors.groupingBy(row -> row.request().accountId()));
+            for (List<String> accountIds : Iterables.partition(longHistories.keySet(), HISTORY_PARTITION_SIZE)) {
+                CancelledRuns.readPayouts(
+                                client,
+                                Maps.toMap(accountIds, accountId -> requireNonNull(longHistories.get(accountId))))
+                        .forEach((accountId, history) -> compareAccountRows(
+                                client, requireNonNull(rowsByAccount.get(accountId)), history, errors));
             }
         } catch (PayoutdbException error) {
             rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+        }
+    }
+
+    /** Adds an error for each of one account's {@code rows} that may repeat a too-late payout in its {@code history}. */
+    private void compareAccountRows(
+            PayoutdbClient client, List<PayrollRow> rows, List<Payout> history, Map<Long, Problem> errors) {
+        List<PayoutRequest> requests = rows.stream().map(PayrollRow::request).toList();
+        for (PayrollRow row : rows) {
+            CancelledRuns.TooLatePayout payout =
+                    cancelledRuns.findRepeatedPayout(client, row.request(), requests, history);
+            if (payout != null) {
+                errors.put(
+                        row.rowNumber(),
+                        payout.isRunUndecided()
+                                ? createUndecidedRunError(payout)
+                                : createCancelledRunRefusal(row, payout));
+            }
         }
     }
 
@@ -414,18 +433,20 @@ final class EarlierPayments {
                 candidates.add(new Candidate(row, key, true, payout -> createRepetitionRefusal(row, payout)));
             }
         }
-        sampledRows.getOrDefault(row.rowNumber(), Map.of()).forEach((column, cell) -> {
-            if (history.contains(cell)) {
+        for (String key : row.ignoredCellHashes().isEmpty() ? List.<String>of() : history) {
+            int columnIndex = row.ignoredCellHashes().indexOf(PayrollRow.hashCell(key));
+            if (columnIndex >= 0) {
+                String column = ignoredColumns.get(columnIndex);
                 Problem refusal = createRefusal(
                         "the ignored column %s has %s, the key of a payout to this account, so a derived key would pay it again. Pass --column idempotency_key=%s, or for another wage --ignore-column %s."
-                                .formatted(column, cell, column, column));
-                candidates.add(new Candidate(row, cell, true, _ -> refusal));
+                                .formatted(column, key, column, column));
+                candidates.add(new Candidate(row, key, true, _ -> refusal));
             }
-        });
+        }
         return candidates;
     }
 
-    /** Returns the similar keys of the accounts whose IDs differ only in case from that of a sampled row with a new account. */
+    /** Returns the similar keys of the accounts whose IDs differ only in case from that of a row with a new account. */
     private List<Candidate> listCandidatesOfOtherCase(
             PayoutdbClient client,
             List<PayrollRow> rows,
@@ -435,9 +456,7 @@ final class EarlierPayments {
         List<String> accountIds = new ArrayList<>();
         for (PayrollRow row : rows) {
             String accountId = row.request().accountId();
-            if (!allowsSimilarKeys
-                    && isSampled(row)
-                    && requireNonNull(histories.get(accountId)).isEmpty()) {
+            if (!allowsSimilarKeys && requireNonNull(histories.get(accountId)).isEmpty()) {
                 for (String spelling :
                         List.of(accountId.toLowerCase(Locale.ROOT), accountId.toUpperCase(Locale.ROOT))) {
                     if (!spelling.equals(accountId)) {
@@ -557,6 +576,13 @@ final class EarlierPayments {
         return createRefusal(
                 describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
                         + advice);
+    }
+
+    private static Problem createUndecidedRunError(CancelledRuns.TooLatePayout tooLate) {
+        String detail =
+                "The row equals a wage of the cancelled pay run %s. A shard that is needed to decide whether that run is corrected is unavailable."
+                        .formatted(tooLate.runId());
+        return new Problem(503, "shard_unavailable", detail, Outcome.NOT_COMMITTED, null, null);
     }
 
     static boolean hasFailed(Payout payout) {

@@ -2,7 +2,6 @@ package dev.payoutdb.cli.pay;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Progress;
@@ -56,8 +55,8 @@ final class Payroll implements Closeable {
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
             RowParser parser = new RowParser(input, options);
             ignoredColumns = parser.getIgnoredColumns();
-            earlierPayments = new EarlierPayments(options, parser.derivesKeys());
-            ControlTotals controlTotals = new ControlTotals(input, options, parser.getKeyColumns());
+            earlierPayments = new EarlierPayments(options, parser.derivesKeys(), ignoredColumns);
+            ControlTotals controlTotals = new ControlTotals(input, options, parser.getKeyColumns(), ignoredColumns);
             for (List<CsvInput.Row> chunk = readChunk(input); !chunk.isEmpty(); chunk = readChunk(input)) {
                 chunk.removeIf(controlTotals::addRow);
                 for (ParseResult row :
@@ -119,7 +118,7 @@ final class Payroll implements Closeable {
         rows.append(parsed.row());
         notation.addAmount(source, request.currency(), parsed.evidence());
         controlTotals.addPayout(source, request);
-        getEarlierPayments().addRow(parsed.row(), () -> Maps.toMap(ignoredColumns, source::getCell));
+        getEarlierPayments().addRow(parsed.row());
         keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), source.number()));
         totals.computeIfAbsent(request.currency(), _ -> new Sum()).add(request.amountMinor());
     }

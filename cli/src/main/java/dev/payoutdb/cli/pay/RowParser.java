@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.primitives.ImmutableLongArray;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.client.model.Destination;
@@ -143,8 +144,19 @@ final class RowParser {
                 null,
                 Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))));
         return new ParsedRow(
-                new PayrollRow(row.number(), request, findCreationRefusal(row, validateRequest(request))),
+                new PayrollRow(
+                        row.number(),
+                        request,
+                        findCreationRefusal(row, validateRequest(request)),
+                        hashIgnoredCells(row)),
                 amount.evidence());
+    }
+
+    private ImmutableLongArray hashIgnoredCells(CsvInput.Row row) {
+        return derivesKeys
+                ? ImmutableLongArray.copyOf(
+                        ignoredColumns.stream().map(row::getCell).mapToLong(PayrollRow::hashCell))
+                : ImmutableLongArray.of();
     }
 
     static Currency parseCurrency(String cell) throws InvalidRowException {

@@ -305,6 +305,26 @@ class PayrollFileTest {
         runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"Hold,N,''", "Notes,none,do not p", "Pay date,2020-01-01,2020-01-1"})
+    void refusesLastInstructionCellWithoutLineBreak(String header, String firstCell, String lastCell)
+            throws IOException {
+        String text = HEADER
+                + ",%s\nw1,5,USD,011000015,123,A,%s\nw2,6,USD,011000015,124,B,%s"
+                        .formatted(header, firstCell, lastCell);
+        assertRefusal(text, "may be truncated");
+        runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
+        runDryRun(text, "--pay-run=jan", "--ignore-column=" + header).expectExit(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A last holder_name or reference needs no line break",
+            withExceptions = AssertionError.class)
+    void refusesFileCutInsideLastHolderName() throws IOException {
+        assertRefusal(HEADER + "\nw1,5,USD,011000015,123,Ann Exam", "may be truncated");
+    }
+
     @Test
     void readsMappedColumnsAndIbanWithoutRoutingNumber() throws IOException {
         String text = "Employee,Amount,Net Pay,currency,IBAN,holder_name\nw1,99,71.50,EUR,DE89370400440532013000,A\n";
