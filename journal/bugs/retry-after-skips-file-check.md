@@ -14,6 +14,6 @@
 
 **Cost.** While no router answers the check of one batch, no row is sent. A retry repeats a batch's unfinished lookups from their start, so a proxy that throttles every attempt ends the command with exit code 6.
 
-**What remains.** A router's answer that a shard is unavailable holds back only that shard's rows. If that covers all of the first 1,000 rows, an ignored key column is detected too late for the other rows. This was shown only with a scripted router, and no fix was tried.
+**What remains.** A router's answer that a shard is unavailable holds back only that shard's rows. If that covers all of the first 1,000 rows, an ignored key column is detected too late for the other rows. This was shown only with a scripted router, and was [fixed later](ignored-key-column-after-the-sample.md).
 
 **Tests.** `UnansweredCheckTest.sendsNoRowBeforeThrottledFileCheckCompletes` and `RouterSelectorTest.keepsLongerDelayAfterConcurrentReply`. `UnansweredCheckTest.sendsNoRowWithIgnoredKeyColumnAfterUnavailableSample` is expected to fail.
