@@ -15,3 +15,5 @@
 **What remains.** A name or an abbreviation that is not listed is ignored.
 
 **Tests.** `PayrollFileTest.checksAbbreviationInAmountHeader`. `refusesUnlistedCurrencyNameInAmountHeader` is expected to fail.
+
+A model, testing this fix, found that `Net (U.S$)` was read as Singapore dollars and refused. No abbreviation with `$` counts after `U.` now.

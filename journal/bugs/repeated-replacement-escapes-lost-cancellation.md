@@ -9,6 +9,8 @@ the replacements, for three rounds, as the manual advised for an unknown order. 
 
 **Fix.** Until the outbox is resumed, such a replacement is refused unless it names a run. Always joining the cancelled run was rejected: it would silently stop a replacement that had followed the cancellation.
 
+The first fix applied only from the sign-off on. A second model repeated both orders just before it, and 4 of 4 were paid twice again. The refusal now also holds while the ledger is open.
+
 **Cost.** The refusal also applies if the cancellation preceded the backup.
 
 **Test.** `LostOrdersTest.requiresThePayRunOfAReplacementThatMayHavePrecededALostCancellation`.

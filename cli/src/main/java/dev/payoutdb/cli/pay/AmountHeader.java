@@ -116,7 +116,7 @@ final class AmountHeader {
     private static Pattern compileAbbreviation(String abbreviation) {
         String format = abbreviation.matches("[A-Za-z]+")
                 ? "(?<!\\p{L})%s\\.?\\s*(?=[)\\]]|$)"
-                : "(?iu)(?<!\\p{L})%s(?!\\p{L})";
+                : "(?iu)(?<!\\p{L}|U\\.)%s(?!\\p{L})";
         return Pattern.compile(format.formatted(Pattern.quote(abbreviation)));
     }
 

@@ -598,12 +598,30 @@ class PayrollFileTest {
 
     @ParameterizedTest
     @CsvSource({
-        "Net (лв.),EUR,5", "СУМА В ЛВ,EUR,5", "Net (Rs),USD,5", "Net Rs.,USD,5", "Net (Rs),INR,0", "Net (Rs.),PKR,0",
-        "Netto (zł),EUR,5", "Netto (zł),PLN,0", "Netto [kr],EUR,5", "Netto [kr],DKK,0", "Net (R$),USD,5",
-                "Net (R$),BRL,0",
-        "Net (US$),CAD,5", "Net (US$),USD,0", "Net (S$),USD,5", "Net (S$),SGD,0", "Net (лв./€),EUR,0",
-                "EARNINGS$,USD,0",
-        "Net (FT),USD,0", "Ft Worth Net,USD,0", "RM Net Pay,GBP,0", "Net for 40 hrs,USD,0", "Выплата за рубежом,USD,0"
+        "Net (лв.),EUR,5",
+        "СУМА В ЛВ,EUR,5",
+        "Net (Rs),USD,5",
+        "Net Rs.,USD,5",
+        "Net (Rs),INR,0",
+        "Net (Rs.),PKR,0",
+        "Netto (zł),EUR,5",
+        "Netto (zł),PLN,0",
+        "Netto [kr],EUR,5",
+        "Netto [kr],DKK,0",
+        "Net (R$),USD,5",
+        "Net (R$),BRL,0",
+        "Net (US$),CAD,5",
+        "Net (US$),USD,0",
+        "Net (U.S$),USD,0",
+        "Net (S$),USD,5",
+        "Net (S$),SGD,0",
+        "Net (лв./€),EUR,0",
+        "EARNINGS$,USD,0",
+        "Net (FT),USD,0",
+        "Ft Worth Net,USD,0",
+        "RM Net Pay,GBP,0",
+        "Net for 40 hrs,USD,0",
+        "Выплата за рубежом,USD,0"
     })
     void checksAbbreviationInAmountHeader(String header, String currency, int expectedExitCode) throws IOException {
         runWithAmountHeader(header, currency).expectExit(expectedExitCode);

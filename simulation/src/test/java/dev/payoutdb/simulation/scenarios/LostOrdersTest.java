@@ -108,7 +108,8 @@ class LostOrdersTest extends ForcedScenario {
         ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));
         awaitPromotionAfter(cluster::healAll);
         setBankConnected(true);
-        signOffWithoutResume(0);
+        operator.confirmFence(0, getNewestLedger().getEpoch());
+        runUntil("nothing blocks the sign-off", getNewestLedger()::isReadyForSignOff);
         cancellations.cancelPayRun(0, "run", _ -> {});
         cluster.runFor(1_000);
         PayoutRequest replacement = original.toBuilder()
@@ -116,6 +117,8 @@ class LostOrdersTest extends ForcedScenario {
                 .setReplaces(original.getIdempotencyKey())
                 .build();
 
+        assertError(writeInPayRun(replacement, ""), ErrorCode.INVALID_REQUEST);
+        signOffWithoutResume(0);
         assertError(writeInPayRun(replacement, ""), ErrorCode.INVALID_REQUEST);
 
         writeInPayRun(replacement, "run");

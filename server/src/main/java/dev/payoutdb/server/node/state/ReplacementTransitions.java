@@ -35,7 +35,7 @@ final class ReplacementTransitions {
                     .setReplacesDisputedPayout(PayoutRules.replacesDisputedPayout(evidence, state::findPayoutView));
         }
         if (original.getCancellationSuperseded()
-                && state.ledgers.awaitsLostOrders()
+                && state.ledgers.mayRepeatLostOrders()
                 && evidence.getPayRunId().equals(original.getEvidence().getPayRunId())) {
             // This may repeat a replacement for which the lost cancellation of its pay run was too late.
             payout.setCancellationSuperseded(true);

@@ -94,7 +94,7 @@ public final class PayoutAppender implements StateListener {
     /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */
     private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayout original) {
         String originalPayRunId = original.getEvidence().getPayRunId();
-        if (!state.getLedgers().awaitsLostOrders()
+        if (!state.getLedgers().mayRepeatLostOrders()
                 || state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
                 || originalPayRunId.isEmpty()
                 || !selectPayRun(submission).isEmpty()) {
