@@ -9,6 +9,9 @@
 
 **Fix.** The first promotion under the new rules marks each uncertain or resolved row of a cancelled run as `cancellation_superseded`. It stays owed.
 
+The first fix also marked rows that were resolved before the cancellation, which 0.4.0 had reported as cancelled. A second model followed the advice to replace them, and paid 4 of 4 twice.
+A row that was cancelled before its run's first cancellation is no longer marked. One that was resolved between two cancellations is, so check the corrected file before you replace it.
+
 **Cost.** An operator must replace each such row, or write it off.
 
 **Test.** `ReplacementRulesTest.owesAResolvedWageThatRelease040CalledTooLate`.

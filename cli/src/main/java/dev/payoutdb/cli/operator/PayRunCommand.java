@@ -243,7 +243,7 @@ public final class PayRunCommand {
             }
             if (run.undecidedCount() > 0) {
                 terminal.printLine(
-                        "%s are undecided: each may still be paid, or be stopped. Do not pay a corrected file yet. payoutdb pay-run list --owed shows them. Replace or write off those that are cancelled. Repeat this command until none is undecided."
+                        "%s are undecided: each may still be paid, or be stopped. Do not pay a corrected file yet. payoutdb pay-run list --owed shows them. Replace or write off those that are cancelled. Write off any that a corrected file has already paid. Repeat this command until none is undecided."
                                 .formatted(Text.formatCount(run.undecidedCount())));
             }
         }

@@ -6,9 +6,14 @@ import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
@@ -46,24 +51,46 @@ final class CancellationTransitions {
      * cancellations reported uncertain payouts as too late.
      */
     void markEarlierCancellations(RecordStamp stamp) {
-        markIndexedPayouts(
-                after -> state.tables.historyIndexes.scanState(PayoutState.CANCELLED, after, SCAN_LIMIT), stamp);
-        markIndexedPayouts(after -> state.scanAwaitingReceipt(after, SCAN_LIMIT), stamp);
+        Map<String, Long> positionsByRunId = readCancellationPositions();
+        Consumer<StoredPayoutOrBuilder> marker = payout -> markEarlierCancellation(payout, positionsByRunId, stamp);
+        visitPayouts(after -> state.tables.historyIndexes.scanState(PayoutState.CANCELLED, after, SCAN_LIMIT), marker);
+        visitPayouts(after -> state.scanAwaitingReceipt(after, SCAN_LIMIT), marker);
     }
 
-    private void markIndexedPayouts(LongFunction<List<IndexEntry>> scanAfter, RecordStamp stamp) {
+    /** Returns the position of each cancelled pay run's first cancellation. */
+    private Map<String, Long> readCancellationPositions() {
+        Map<String, Long> positionsByRunId = new HashMap<>();
+        long afterPosition = 0;
+        Collection<StoredOperatorAction> page;
+        do {
+            page = state.tables.actions.scan(afterPosition, SCAN_LIMIT).values();
+            for (StoredOperatorAction stored : page) {
+                afterPosition = stored.getPosition();
+                if (stored.getAction().hasCancelPayRunId()) {
+                    positionsByRunId.putIfAbsent(stored.getAction().getCancelPayRunId(), afterPosition);
+                }
+            }
+        } while (!page.isEmpty());
+        return positionsByRunId;
+    }
+
+    private void visitPayouts(LongFunction<List<IndexEntry>> scanAfter, Consumer<StoredPayoutOrBuilder> visitor) {
         for (List<IndexEntry> entries = scanAfter.apply(0);
                 !entries.isEmpty();
                 entries = scanAfter.apply(entries.getLast().position())) {
-            entries.forEach(entry -> markEarlierCancellation(state.getPayoutView(entry.idempotencyKey()), stamp));
+            entries.forEach(entry -> visitor.accept(state.getPayoutView(entry.idempotencyKey())));
         }
     }
 
-    private void markEarlierCancellation(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+    private void markEarlierCancellation(
+            StoredPayoutOrBuilder payout, Map<String, Long> positionsByRunId, RecordStamp stamp) {
         Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
+        boolean wasReportedAsCancelled = payout.getState() == PayoutState.CANCELLED
+                && payout.getVersion()
+                        < positionsByRunId.getOrDefault(payout.getEvidence().getPayRunId(), 0L);
         if (payout.hasCancelledBy() && !payout.getCancelledBy().equals(runCancellation)) {
             updater.updateWithoutVersion(payout, stamp, row -> row.setCancelledByKey(true));
-        } else if (!payout.hasCancelledBy() && runCancellation != null) {
+        } else if (!payout.hasCancelledBy() && runCancellation != null && !wasReportedAsCancelled) {
             updater.updateWithoutVersion(payout, stamp, row -> row.setCancellationSuperseded(true));
         }
     }

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
+import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
 import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
 import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
@@ -14,6 +15,7 @@ import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.History;
@@ -25,6 +27,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -280,12 +283,26 @@ class ReplacementRulesTest {
     @Test
     void owesAResolvedWageThatRelease040CalledTooLate() {
         setRulesVersion(state, 3);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(state.getPayout("original").getEvidence().toBuilder()
+                                .setIdempotencyKey("late")));
+        applyOutcome(state, applyBatch(state, "late"), Disposition.CLOSED);
         cancelRun("original");
+        applyAction(OperatorAction.newBuilder()
+                .setResolve(Resolution.newBuilder()
+                        .setIdempotencyKey("late")
+                        .setExpectedVersion(state.getPayout("late").getVersion())
+                        .setState(PayoutState.CANCELLED)));
         upgradeRules();
 
         cancelRun("original");
+        cancelRun("late");
 
-        assertThat(CancellationGroup.classify(state.getPayout("original"))).isEqualTo(CancellationGroup.UNDECIDED);
+        assertThat(state.getPayout("late").getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(CancellationGroup.classify(state.getPayout("late"))).isEqualTo(CancellationGroup.UNDECIDED);
+        assertThat(CancellationGroup.classify(state.getPayout("original"))).isEqualTo(CancellationGroup.STOPPED);
     }
 
     @Test
