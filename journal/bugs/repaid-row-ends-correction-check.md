@@ -8,6 +8,8 @@
 
 **Fix.** It has only payouts whose [`cancellation_group`](write-off-taken-for-stopped.md) is `stopped`.
 
-**Cost.** A run that has only rows cancelled by their key is checked like one that stopped nothing: for 5 days, in the short history.
+That first fix checked a run with only such rows for just 5 days, in the short history. A second model then had 19 of 19 paid twice. Those rows now prolong the check while most are unpaid, but never end it.
 
-**Tests.** `CorrectedFileIT.checkRepaidRowCancelledByKey`.
+**Cost.** One more listing for a run that stopped nothing.
+
+**Tests.** `CorrectedFileIT.checkRepaidRowCancelledByKey` and `CancelledRunCheckTest.refusesOldTooLateRowOfRunWhoseRowsWereCancelledByKey`.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of a corrected file with unavailable shards and long histories. The cancelled run is {@code jan}. */
 class CancelledRunCheckTest {
@@ -88,6 +89,43 @@ class CancelledRunCheckTest {
         createRouter(() -> formatPage("[]", "jan-s1", "jan-s2")).runCommand("pay", writePayroll(List.of("s1", "s2")));
 
         assertThat(submittedAccountIds).containsExactlyInAnyOrder("s1", "s2");
+    }
+
+    @Test
+    void refusesOldTooLateRowOfRunWhoseRowsWereCancelledByKey() throws IOException {
+        addPayout("jan-late", "late", 950, TOO_LATE);
+        addPayout("jan-s1", "s1", 950, STOPPED.replace("stopped", "cancelled_earlier"));
+
+        createRouter(() -> formatPage("[]", "jan-s1"))
+                .runCommand("pay", writePayroll(List.of("late", "s1")))
+                .expectExit(5);
+
+        assertThat(submittedAccountIds).isEmpty();
+    }
+
+    @Test
+    void paysNextPeriodAfterPromotionHasRaisedStoppedVersion() throws IOException {
+        checkNextPeriodIsPaid(STOPPED + ", \"gap\": {\"status\": \"recovered\"}");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only payouts after the cancellation count as its correction",
+            withExceptions = AssertionError.class)
+    void paysNextPeriodAfterCorrectionThatPrecededCancellation() throws IOException {
+        checkNextPeriodIsPaid(STOPPED);
+    }
+
+    /** The stopped payout has {@code stoppedFields}, and a version beyond the position of its correction. */
+    private void checkNextPeriodIsPaid(String stoppedFields) throws IOException {
+        addPayout("jan-late", "late", 950, TOO_LATE);
+        addPayout("jan-s1", "s1", 950, stoppedFields);
+        payoutsByKey.compute("jan-s1", (_, json) -> json.replace("\"version\": 2", "\"version\": 9"));
+        addPayout("repaid-s1", "s1", 900, PAID);
+
+        createRouter(() -> formatPage("[]", "jan-s1")).runCommand("pay", writePayroll(List.of("late", "s1")));
+
+        assertThat(submittedAccountIds).containsExactlyInAnyOrder("late", "s1");
     }
 
     /** {@code pay} checks up to 16 batches at once in a heap of 1 GiB. */

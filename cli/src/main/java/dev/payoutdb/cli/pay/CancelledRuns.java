@@ -167,11 +167,14 @@ final class CancelledRuns {
         return runChains.stream()
                 .flatMap(PayoutChain::streamEffectivePayouts)
                 .filter(payout -> !isStopped(payout))
-                .filter(payout -> run.hasStoppedPayouts()
-                        || payout.createdAt().plus(CORRECTION_PERIOD).isAfter(Instant.now()))
+                .filter(payout -> run.hasStoppedPayouts() || isRecent(payout))
                 .findFirst()
-                .map(payout -> new TooLatePayout(payout, runId, run.isUndecided()))
+                .map(payout -> new TooLatePayout(payout, runId, run.isUndecided() && !isRecent(payout)))
                 .orElse(null);
+    }
+
+    private static boolean isRecent(Payout payout) {
+        return payout.createdAt().plus(CORRECTION_PERIOD).isAfter(Instant.now());
     }
 
     private static boolean hasEqualAmount(Payout payout, PayoutRequest request) {
@@ -249,7 +252,12 @@ final class CancelledRuns {
             return Optional.empty();
         }
         AtomicBoolean isSamplePartial = new AtomicBoolean();
-        Map<String, Long> stoppedVersionsByAccount = sampleStoppedAccounts(runClient, _ -> isSamplePartial.set(true));
+        IntConsumer onSkippedShard = _ -> isSamplePartial.set(true);
+        Map<String, Long> stoppedSample = sampleStoppedAccounts(runClient, CancellationGroup.STOPPED, onSkippedShard);
+        // Rows that were cancelled by key can prolong the check. They cannot end it, because they may be repaid singly.
+        Map<String, Long> stoppedVersionsByAccount = stoppedSample.isEmpty()
+                ? sampleStoppedAccounts(runClient, CancellationGroup.CANCELLED_EARLIER, onSkippedShard)
+                : stoppedSample;
         List<String> accountIds = List.copyOf(stoppedVersionsByAccount.keySet());
         List<AccountKeys> results =
                 client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, HISTORY_LENGTH);
@@ -279,30 +287,38 @@ final class CancelledRuns {
         boolean isMajorityRepaid = 2 * repaidCount > histories.size();
         // Stopped payouts concentrate on an unhealthy shard, so the other shards' accounts are no representative
         // sample.
-        boolean isUndecided = isSamplePartial.get() && (isMajorityRepaid || accountIds.isEmpty());
-        if (isMajorityRepaid && !isUndecided) {
+        boolean isUndecided = isSamplePartial.get() && (isMajorityRepaid || stoppedSample.isEmpty());
+        if (isMajorityRepaid && !isUndecided && !stoppedSample.isEmpty()) {
             return Optional.empty();
         }
         // The TTL grows by the duration of this read, so that repeated reads take at most half of the time.
         long nowNanos = System.nanoTime();
         long expiresAtNanos = nowNanos + (nowNanos - startedAtNanos) + UNDECIDED_RUN_TTL.toNanos();
-        return Optional.of(new OpenRun(summary, isUndecided || !accountIds.isEmpty(), isUndecided, expiresAtNanos));
+        boolean hasUnpaidAccounts = !accountIds.isEmpty() && !isMajorityRepaid;
+        return Optional.of(new OpenRun(summary, isUndecided || hasUnpaidAccounts, isUndecided, expiresAtNanos));
     }
 
     /**
      * Returns the stopped accounts with the lowest hashes, each with the version of its first stopped payout. That sample is repeatable,
      * and independent of the order of the rows.
      */
-    private static Map<String, Long> sampleStoppedAccounts(PayRunClient runClient, IntConsumer onSkippedShard) {
+    private static Map<String, Long> sampleStoppedAccounts(
+            PayRunClient runClient, CancellationGroup group, IntConsumer onSkippedShard) {
         TreeMap<Long, Payout> payoutsByAccountHash = new TreeMap<>();
         runClient.listPayouts(PayoutState.CANCELLED).skipUnavailableShards(onSkippedShard).stream()
-                .filter(payout -> payout.cancellationGroup() == CancellationGroup.STOPPED)
+                .filter(payout -> payout.cancellationGroup() == group)
                 .forEach(payout -> {
                     payoutsByAccountHash.putIfAbsent(hashKey(payout.accountId()), payout);
                     if (payoutsByAccountHash.size() > STOPPED_SAMPLE_COUNT) {
                         payoutsByAccountHash.pollLastEntry();
                     }
                 });
-        return payoutsByAccountHash.values().stream().collect(Collectors.toMap(Payout::accountId, Payout::version));
+        // A promotion raises the version of each ledger entry, possibly beyond the correction's position.
+        return payoutsByAccountHash.values().stream()
+                .collect(Collectors.toMap(
+                        Payout::accountId,
+                        payout -> payout.gap() == null
+                                ? payout.version()
+                                : payout.commit().position()));
     }
 }
