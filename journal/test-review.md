@@ -127,3 +127,8 @@ A restore begins by stopping the old cluster, and no connection outlasts both it
 
 Seed 13800159 failed this check, although the ledger was right. A node had copied records from a witness, lost its disk, and then received them in another node's snapshot.
 The check still counted them as known only from a witness. It now forgets them when the node installs a snapshot that another node has sent.
+
+## The console test counted rows during a page change
+
+`console.test.js` once counted 0 uncertain payouts instead of 5. After the click it waited for any table row, and the previous page has rows until the browser's `hashchange` event.
+The count could then meet the new page while it loaded. This cause is inferred from the code. The test now waits for the new page first, and its assertion is unchanged.

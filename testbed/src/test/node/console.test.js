@@ -186,6 +186,8 @@ test('signs off, and sees the unsent payouts reach the bank', async () => {
   await page.getByText('Totals match <b>the payroll</b>').first().waitFor();
   await saveScreenshot('actions');
   await page.getByRole('link', { name: 'Uncertain' }).click();
+  // Until the hashchange event, entryRows matches the rows of the previous page.
+  await page.locator('nav a[aria-current=page]', { hasText: 'Uncertain' }).waitFor();
   await entryRows.first().waitFor();
   assert.equal(await entryRows.count(), 5);
   await page.getByRole('link', { name: 'Incidents' }).click();
