@@ -6,9 +6,10 @@
 
 **Cause.** The winner blocked while it wrote its new epoch, but another thread went on answering votes as the leader. Each follower timed out, saw a leader with one follower, and returned to it.
 
-**Fix.** A member does not report itself as the leader while a write of an epoch file has lasted over half of `initLimit`. A watchdog that changes the state itself was rejected:
+**Fix.** A winner that does not serve within half of `initLimit` stops reporting itself as the leader, until it serves.
+The first fix watched only the writes of the epoch files. Outages of 17 s remained, in which the winner did not yet accept connections, apparently because it was writing a snapshot. A watchdog that changes the state itself was rejected:
 a member that then did reach its quorum would lead without answering votes.
 
 **Cost.** None.
 
-**Test.** `ZooKeeperStoreTest.electsAnotherLeaderWhenTheWinnersDiskStalls`.
+**Test.** `ZooKeeperStoreTest.electsAnotherLeaderWhenTheWinnersDiskStalls`, which stalls an epoch file.

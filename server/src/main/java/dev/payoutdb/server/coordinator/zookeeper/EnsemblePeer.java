@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -29,7 +28,7 @@ final class EnsemblePeer extends QuorumPeer {
                     + "|Failed to process transaction|Unsupported Txn|is older than the last zxid|is less than the current epoch|^Found .* in .*Epoch");
 
     private final CompletableFuture<EnsemblePeer> started;
-    private volatile OptionalLong epochWriteStartNanos = OptionalLong.empty();
+    private long stateChangedAtNanos;
 
     EnsemblePeer(CompletableFuture<EnsemblePeer> started) throws SaslException {
         this.started = started;
@@ -94,27 +93,20 @@ final class EnsemblePeer extends QuorumPeer {
     /** ZooKeeper renames the epoch files into place, and does not fsync their directory. */
     @Override
     public void setAcceptedEpoch(long epoch) throws IOException {
-        writeEpochFile(() -> super.setAcceptedEpoch(epoch));
+        super.setAcceptedEpoch(epoch);
+        Directories.syncDirectory(getTxnFactory().getSnapDir().toPath());
     }
 
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
-        writeEpochFile(() -> super.setCurrentEpoch(epoch));
+        super.setCurrentEpoch(epoch);
+        Directories.syncDirectory(getTxnFactory().getSnapDir().toPath());
     }
 
-    @FunctionalInterface
-    private interface FileWrite {
-        void run() throws IOException;
-    }
-
-    private void writeEpochFile(FileWrite write) throws IOException {
-        epochWriteStartNanos = OptionalLong.of(System.nanoTime());
-        try {
-            write.run();
-            Directories.syncDirectory(getTxnFactory().getSnapDir().toPath());
-        } finally {
-            epochWriteStartNanos = OptionalLong.empty();
-        }
+    @Override
+    public synchronized void setPeerState(ServerState newState) {
+        stateChangedAtNanos = System.nanoTime();
+        super.setPeerState(newState);
     }
 
     /** A winner whose disk stalls must not answer votes as the leader, or its followers return after each {@code initLimit}. */
@@ -122,8 +114,9 @@ final class EnsemblePeer extends QuorumPeer {
     public synchronized ServerState getPeerState() {
         ServerState state = super.getPeerState();
         long limitNanos = TimeUnit.MILLISECONDS.toNanos((long) getTickTime() * getInitLimit() / 2);
-        boolean isStalled = epochWriteStartNanos.stream().anyMatch(start -> System.nanoTime() - start > limitNanos);
-        return (state == ServerState.LEADING && isStalled) ? ServerState.LOOKING : state;
+        boolean isStalled =
+                state == ServerState.LEADING && System.nanoTime() - stateChangedAtNanos > limitNanos && !isServing();
+        return isStalled ? ServerState.LOOKING : state;
     }
 
     /** Returns whether this member leads a quorum, or has synced with a leader that does. */
