@@ -104,6 +104,16 @@ class CancelledRunCheckTest {
     }
 
     @Test
+    void paysNextPeriodWithoutAccountWhoseRowWasCancelledByKey() throws IOException {
+        addPayout("jan-late", "late", 950, TOO_LATE);
+        addPayout("jan-s1", "s1", 950, STOPPED.replace("stopped", "cancelled_earlier"));
+
+        createRouter(() -> formatPage("[]", "jan-s1")).runCommand("pay", writePayroll(List.of("late")));
+
+        assertThat(submittedAccountIds).containsExactly("late");
+    }
+
+    @Test
     void paysNextPeriodAfterPromotionHasRaisedStoppedVersion() throws IOException {
         checkNextPeriodIsPaid(STOPPED + ", \"gap\": {\"status\": \"recovered\"}");
     }

@@ -52,7 +52,12 @@ final class CancelledRuns {
      *
      * @param isUndecided whether an unavailable shard may change the result, which is then cached only until {@code expiresAtNanos}
      */
-    private record OpenRun(PayRun summary, boolean hasStoppedPayouts, boolean isUndecided, long expiresAtNanos) {}
+    private record OpenRun(
+            PayRun summary,
+            boolean hasStoppedPayouts,
+            boolean hasOnlyKeyCancellations,
+            boolean isUndecided,
+            long expiresAtNanos) {}
 
     /**
      * {@code payout} pays a wage of the cancelled run {@code runId}. A replacement may be outside that run.
@@ -164,10 +169,13 @@ final class CancelledRuns {
                 return null;
             }
         }
+        // A row that was cancelled by key may be that of a worker who has left, and is never paid again.
+        boolean hasNoTimeLimit =
+                run.hasStoppedPayouts() && (!run.hasOnlyKeyCancellations() || stoppedRunIds.contains(runId));
         return runChains.stream()
                 .flatMap(PayoutChain::streamEffectivePayouts)
                 .filter(payout -> !isStopped(payout))
-                .filter(payout -> run.hasStoppedPayouts() || isRecent(payout))
+                .filter(payout -> hasNoTimeLimit || isRecent(payout))
                 .findFirst()
                 .map(payout -> new TooLatePayout(payout, runId, run.isUndecided() && !isRecent(payout)))
                 .orElse(null);
@@ -295,7 +303,12 @@ final class CancelledRuns {
         long nowNanos = System.nanoTime();
         long expiresAtNanos = nowNanos + (nowNanos - startedAtNanos) + UNDECIDED_RUN_TTL.toNanos();
         boolean hasUnpaidAccounts = !accountIds.isEmpty() && !isMajorityRepaid;
-        return Optional.of(new OpenRun(summary, isUndecided || hasUnpaidAccounts, isUndecided, expiresAtNanos));
+        return Optional.of(new OpenRun(
+                summary,
+                isUndecided || hasUnpaidAccounts,
+                stoppedSample.isEmpty() && !isUndecided,
+                isUndecided,
+                expiresAtNanos));
     }
 
     /**
