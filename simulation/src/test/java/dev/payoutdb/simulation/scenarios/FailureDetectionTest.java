@@ -164,6 +164,34 @@ class FailureDetectionTest extends Scenario {
         }
     }
 
+    @SeededTest
+    void keepsThePrimaryThroughAStallOfEveryDisk(long seed) {
+        start(seed);
+        long epoch = getModel().getEpoch();
+        for (long stallMs : List.of(1_500L, 2_500L, 4_000L)) {
+            cluster.getMachines().forEach(machine -> machine.getLoop().setDiskDelayMs(stallMs));
+            for (long remainingMs = stallMs - 100; remainingMs >= 0; remainingMs -= 100) {
+                cluster.runFor(100);
+                long delayMs = remainingMs;
+                cluster.getMachines().forEach(machine -> machine.getLoop().setDiskDelayMs(delayMs));
+            }
+            cluster.runFor(10_000);
+
+            assertThat(getModel().getEpoch()).as("after stallMs=%s", stallMs).isEqualTo(epoch);
+        }
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    @SeededTest
+    void failsOverFromADeadPrimaryAlthoughEveryFollowerHasASlowDisk(long seed) {
+        start(seed);
+        cluster.getNodes(0).forEach(node -> node.getLoop().setDiskDelayMs(400));
+
+        awaitPromotionAfter(firstPrimary::cutPower);
+
+        awaitReceipts(List.of(writePayout()));
+    }
+
     private List<Packet> recordExitNotices() {
         return recordPackets(packet -> packet.envelope().getRequestId() == 0
                 && packet.envelope().getWitnessStatus().hasExitedMs());

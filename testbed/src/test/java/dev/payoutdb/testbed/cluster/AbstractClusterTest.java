@@ -10,10 +10,17 @@ import dev.payoutdb.testbed.history.Verdict;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.scenario.Scenario;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,12 +30,40 @@ abstract class AbstractClusterTest {
     static final String FIRST_STANDBY = "node-0-1";
     static final int PAYROLL_SIZE = 1_000;
     private static final long SEED = 1;
+    private static final Pattern ROLE_EVENT =
+            Pattern.compile("Starting a candidacy|Asking primary|Failing over|A heartbeat took");
+    private static final int MAX_ROLE_EVENTS = 20;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     LocalCluster cluster;
     Scenario scenario;
+
+    /** Adds the moves of the primary role to a failed assertion, because a CI server may not keep the directory. */
+    @RegisterExtension
+    final TestExecutionExceptionHandler failureHandler = (_, failure) -> {
+        if (cluster != null && failure instanceof AssertionError) {
+            AssertionError described = new AssertionError(failure.getMessage() + readRoleEvents(), failure);
+            described.setStackTrace(failure.getStackTrace());
+            throw described;
+        }
+        throw failure;
+    };
+
+    private String readRoleEvents() throws IOException {
+        List<String> events = new ArrayList<>();
+        for (ClusterProcess process : cluster.getClusterFile().processes()) {
+            if (process.kind().equals(ClusterProcess.NODE) && Files.exists(process.logFile())) {
+                events.addAll(Files.readAllLines(process.logFile()));
+            }
+        }
+        return events.stream()
+                .filter(ROLE_EVENT.asPredicate())
+                .sorted()
+                .limit(MAX_ROLE_EVENTS)
+                .collect(Collectors.joining("\n", "\n", ""));
+    }
 
     @AfterEach
     void stopCluster() {

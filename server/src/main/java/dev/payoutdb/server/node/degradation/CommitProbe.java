@@ -42,9 +42,7 @@ final class CommitProbe {
                     reply -> round.recordStatus(reply.getWitnessStatus()),
                     round::recordTimeout);
         }
-        // Without a change, a sync does not touch the disk.
-        context.getLog().setMetadata(context.getLog().getMetadata());
-        context.logStore().sync(scope.guard(round::recordSync));
+        context.forceSync(scope.guard(round::recordSync));
     }
 
     /** Returns the median duration of the last rounds, of which there must be one. */

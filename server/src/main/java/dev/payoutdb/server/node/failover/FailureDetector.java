@@ -20,6 +20,7 @@ import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -76,6 +77,7 @@ public final class FailureDetector {
     private final Host host;
     private final Survey survey;
     private final CatchUp catchUp;
+    private final DiskStallProbe diskProbe;
     private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
     private final GrantTimeout grantTimeout = new GrantTimeout();
@@ -101,6 +103,7 @@ public final class FailureDetector {
         survey = new Survey(context, scope, this::evaluateSurvey);
         preconditions = new CandidacyPreconditions(context);
         catchUp = new CatchUp(context);
+        diskProbe = new DiskStallProbe(context, scope);
         scope.onClose(catchUp::stop);
         scope.schedule(0, () -> scope.repeat(POLL_INTERVAL_MS, this::pollIfSuspected));
     }
@@ -325,7 +328,10 @@ public final class FailureDetector {
             return PromotionPlan.createAutomatic(PromotionCause.RESTART);
         }
         long rankDelayMs = getRank(holder.getNode()) * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
-        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) * getDampingFactor(statuses) + rankDelayMs;
+        long silenceMs = getWitnessedSilenceMs(statuses);
+        long timeoutMs = context.getSetting(Setting.FAILURE_TIMEOUT_MS) * getDampingFactor(statuses)
+                + rankDelayMs
+                + diskProbe.measureStallMs(silenceMs);
         long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
         Predicate<WitnessStatus> reportsDeath = status -> reportsExit(status, holder, rankDelayMs)
                 || status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs);
@@ -339,19 +345,25 @@ public final class FailureDetector {
                 .count();
         if (deadCount < 2) {
             survey.pollAtSilence(timeoutMs);
-            catchUpIfLikelyDead(statuses, holder);
+            catchUpIfLikelyDead(silenceMs, holder);
             return null;
         }
         return PromotionPlan.createAutomatic(
                 isNewCluster ? PromotionCause.NEW_CLUSTER : PromotionCause.AUTOMATIC_FAILOVER);
     }
 
-    private void catchUpIfLikelyDead(List<WitnessStatus> statuses, EpochGrant holder) {
-        long suspicionMs = FailureTimeouts.getSuspicionMs(context.getTopology());
-        long silentCount = statuses.stream()
-                .filter(status -> status.getSilenceMs() >= suspicionMs)
-                .count();
-        if (getRank(holder.getNode()) == 0 && silentCount >= 2) {
+    /** Returns the silence that two witnesses report at least. */
+    private static long getWitnessedSilenceMs(List<WitnessStatus> statuses) {
+        return statuses.stream()
+                .map(WitnessStatus::getSilenceMs)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    private void catchUpIfLikelyDead(long silenceMs, EpochGrant holder) {
+        if (getRank(holder.getNode()) == 0 && silenceMs >= FailureTimeouts.getSuspicionMs(context.getTopology())) {
             catchUp.start(survey.getStatusesByWitness(), survey.getForcedEpoch());
         }
     }

@@ -74,6 +74,13 @@ public record ShardContext(
         return Math.toIntExact(getSetting(Setting.PAGE_BYTES));
     }
 
+    /** Fsyncs the log even if nothing is pending, and then runs {@code onSynced}. */
+    public void forceSync(Runnable onSynced) {
+        // Without a change, a sync does not touch the disk.
+        getLog().setMetadata(getLog().getMetadata());
+        logStore().sync(onSynced);
+    }
+
     public long getMonotonicMs() {
         return environment.loop().monotonicMillis();
     }
