@@ -50,12 +50,17 @@ final class ReplyReader {
             return new Transport.Reply<>(value, null, Duration.ZERO);
         }
         Transport.Reply<T> failure = readFailure(response, response.body(), isAuthentic);
-        String code = requireNonNull(failure.problem()).code();
-        // These errors show state. After any other, the reply's token may not cover the tokens that were sent.
-        if (isAuthentic && (code.equals("not_found") || (status == 409 && !code.equals("token_lost")))) {
+        if (isAuthentic && showsState(requireNonNull(failure.problem()))) {
             token.ifPresent(tokenListener);
         }
         return failure;
+    }
+
+    /** After any other error, the reply's token may not cover the tokens that were sent. */
+    private static boolean showsState(Problem problem) {
+        return problem.code().equals("not_found")
+                || (problem.status() == 409 && !problem.code().equals("token_lost"))
+                || "replaces".equals(problem.field());
     }
 
     static <T> Transport.Reply<T> readFailure(HttpResponse<?> response, byte[] body, boolean isAuthentic) {

@@ -304,6 +304,20 @@ class PayoutdbClientTest {
     }
 
     @Test
+    void adoptsTheTokenOfARefusedReplacement() {
+        String problem =
+                formatProblem(400, "invalid_request", "not_committed").replace("}", ", \"field\": \"replaces\"}");
+        replies.add(new Reply(400, problem, "newer"));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            Session session = client.openSession("one");
+
+            assertThatThrownBy(() -> session.submitPayout(createRequest("a"))).isInstanceOf(PayoutdbException.class);
+
+            assertThat(session.getToken()).isEqualTo("newer");
+        }
+    }
+
+    @Test
     void mergesTokensThatExceedOneHeader() {
         replies.addAll(List.of(new Reply(200, "{}", "merged"), new Reply(201, PAYOUT, "final")));
         try (PayoutdbClient client = new PayoutdbClient(options)) {
