@@ -105,7 +105,7 @@ public final class AuditCommand extends OperatorCommand {
         try (Closer closer = Closer.create();
                 ProviderClient provider = new ProviderClient(providerOptions, ProviderReplies::repairReply);
                 PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
-            List<ProviderClient> retiredProviders = new ArrayList<>();
+            List<ProviderClient> providers = new ArrayList<>(List.of(provider));
             for (Map.Entry<URI, Path> retired : tokenFilesByRetiredUrl.entrySet()) {
                 ProviderClient retiredProvider = new ProviderClient(
                         new ClientOptions(
@@ -115,11 +115,10 @@ public final class AuditCommand extends OperatorCommand {
                                 .setRetryTimeout(getRetryTimeout()),
                         ProviderReplies::repairReply);
                 closer.register(retiredProvider::close);
-                retiredProviders.add(retiredProvider);
+                providers.add(retiredProvider);
             }
             report = runAudit(
-                    new HttpAuditSources(
-                            client, provider, retiredProviders, new ForeignReceipts(operator), new KeylessReturns()),
+                    new HttpAuditSources(client, providers, new ForeignReceipts(operator)),
                     range,
                     reportFile,
                     terminal);

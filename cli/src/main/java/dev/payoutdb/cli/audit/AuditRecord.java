@@ -21,6 +21,7 @@ import java.io.IOException;
  * @param isReturn whether the receipt is a return, or the payout has recorded one
  * @param replacedBy the key of the payout's replacement, or empty
  * @param needsOperator whether the payout is owed, and nothing will pay it without a human
+ * @param providerIndex the bank whose log has the receipt, because a receipt ID is unique only there; 0 for a payout
  */
 record AuditRecord(
         boolean isReceipt,
@@ -35,7 +36,8 @@ record AuditRecord(
         boolean isReturn,
         String replacedBy,
         boolean needsOperator,
-        boolean hasConflict) {
+        boolean hasConflict,
+        int providerIndex) {
     private static final PayoutState[] STATES = PayoutState.values();
 
     static final SpillFile.Codec<AuditRecord> CODEC = new SpillFile.Codec<>() {
@@ -55,6 +57,7 @@ record AuditRecord(
             output.writeUTF(record.replacedBy());
             output.writeBoolean(record.needsOperator());
             output.writeBoolean(record.hasConflict());
+            output.writeShort(record.providerIndex());
         }
 
         @Override
@@ -72,7 +75,8 @@ record AuditRecord(
                     input.readBoolean(),
                     input.readUTF(),
                     input.readBoolean(),
-                    input.readBoolean());
+                    input.readBoolean(),
+                    input.readShort());
         }
     };
 
@@ -90,10 +94,11 @@ record AuditRecord(
                 payout.bankReturn() != null,
                 requireNonNullElse(payout.replacedBy(), ""),
                 payout.owed() && (payout.state() != PayoutState.PENDING || payout.destination() == null),
-                payout.conflict());
+                payout.conflict(),
+                0);
     }
 
-    static AuditRecord fromReceipt(ProviderClient.Receipt receipt) {
+    static AuditRecord fromReceipt(ProviderClient.Receipt receipt, int providerIndex) {
         return new AuditRecord(
                 true,
                 receipt.idempotencyKey(),
@@ -107,7 +112,8 @@ record AuditRecord(
                 receipt.isReturn(),
                 "",
                 false,
-                false);
+                false,
+                providerIndex);
     }
 
     boolean isClosedUnpaid() {

@@ -16,14 +16,19 @@ interface AuditSources {
     /** Reads every payout that is committed before the call, each once. It calls {@code pageConsumer} from several threads. */
     void scanPayouts(Consumer<List<AuditRecord>> pageConsumer) throws IOException, InterruptedException;
 
-    /** Reads the provider's log in order, after {@code afterReceiptId} or from its start, to its present end. */
-    void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer);
+    /** Returns the number of banks. The current one has the index 0. */
+    default int getProviderCount() {
+        return 1;
+    }
+
+    /** Reads one provider's log in order, after {@code afterReceiptId} or from its start, to its present end. */
+    void scanReceipts(int providerIndex, @Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer);
 
     /** Returns the current payouts of {@code keys}, and omits the keys that are proven absent. */
     List<AuditRecord> lookUpPayouts(List<String> keys);
 
-    /** Returns a return of {@code receiptId} that has no key. With {@code isExpected}, it also searches outside the scans. */
-    default Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+    /** Returns a return of {@code receipt} that has no key. With {@code isExpected}, it also searches outside the scans. */
+    default Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
         return Optional.empty();
     }
 

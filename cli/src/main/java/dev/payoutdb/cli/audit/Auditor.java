@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +37,30 @@ final class Auditor {
     private final AuditSources sources;
     private final Duration settleTimeout;
     private final SpillPartitions<AuditRecord> partitions;
-    private volatile @Nullable String lastReceiptId;
-    /** The invalid receipts without an ID at the end of the log, which the next scan lists again. */
-    private final AtomicInteger countAfterLastReceiptId = new AtomicInteger();
+    private final List<LogCursor> cursors;
 
     /** The invalid receipts without a usable key that some partition has. A lookup of any partition can return them again. */
     private final Set<AuditRecord> unattributedReceipts = ConcurrentHashMap.newKeySet();
+
+    /** How far one provider's log has been read. */
+    private static final class LogCursor {
+        final int providerIndex;
+        volatile @Nullable String lastReceiptId;
+        /** The invalid receipts without an ID at the end of the log, which the next scan lists again. */
+        final AtomicInteger countAfterLastReceiptId = new AtomicInteger();
+
+        LogCursor(int providerIndex) {
+            this.providerIndex = providerIndex;
+        }
+    }
 
     Auditor(AuditSources sources, Duration settleTimeout, SpillPartitions<AuditRecord> partitions) {
         this.sources = sources;
         this.settleTimeout = settleTimeout;
         this.partitions = partitions;
+        cursors = IntStream.range(0, sources.getProviderCount())
+                .mapToObj(LogCursor::new)
+                .toList();
     }
 
     /** Copies both sides into the partitions. */
@@ -57,19 +71,19 @@ final class Auditor {
         };
         Tasks.runAll(List.of(true, false), 2, isReceiptScan -> {
             if (isReceiptScan) {
-                scanFurtherReceipts(pageConsumer);
+                cursors.forEach(cursor -> scanFurtherReceipts(cursor, pageConsumer));
             } else {
                 sources.scanPayouts(pageConsumer);
             }
             return isReceiptScan;
         });
         // The payouts that were paid during the shards' scans have their receipts at the end of the log.
-        scanFurtherReceipts(pageConsumer);
+        cursors.forEach(cursor -> scanFurtherReceipts(cursor, pageConsumer));
     }
 
-    private void scanFurtherReceipts(Consumer<List<AuditRecord>> pageConsumer) {
-        AtomicInteger repeatedCount = new AtomicInteger(countAfterLastReceiptId.getAndSet(0));
-        sources.scanReceipts(lastReceiptId, page -> {
+    private void scanFurtherReceipts(LogCursor cursor, Consumer<List<AuditRecord>> pageConsumer) {
+        AtomicInteger repeatedCount = new AtomicInteger(cursor.countAfterLastReceiptId.getAndSet(0));
+        sources.scanReceipts(cursor.providerIndex, cursor.lastReceiptId, page -> {
             int skippedCount = Math.min(page.size(), repeatedCount.get());
             repeatedCount.addAndGet(-skippedCount);
             pageConsumer.accept(page.subList(skippedCount, page.size()));
@@ -78,10 +92,10 @@ final class Auditor {
                     unattributedReceipts.add(receipt);
                 }
                 if (receipt.receiptId().isEmpty()) {
-                    countAfterLastReceiptId.incrementAndGet();
+                    cursor.countAfterLastReceiptId.incrementAndGet();
                 } else {
-                    lastReceiptId = receipt.receiptId();
-                    countAfterLastReceiptId.set(0);
+                    cursor.lastReceiptId = receipt.receiptId();
+                    cursor.countAfterLastReceiptId.set(0);
                 }
             }
         });
@@ -121,7 +135,7 @@ final class Auditor {
 
     private void addKeylessReturn(KeyRecords key, boolean isExpected) {
         for (AuditRecord receipt : key.receipts) {
-            sources.findKeylessReturn(receipt.receiptId(), isExpected).ifPresent(key::add);
+            sources.findKeylessReturn(receipt, isExpected).ifPresent(key::add);
         }
     }
 

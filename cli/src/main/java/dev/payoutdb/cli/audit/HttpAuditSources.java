@@ -13,20 +13,29 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the routers and the provider. The {@code retiredProviders} are asked only for the keys that those two have. */
+/** Reads the routers and the {@code providers}, of which each has the element of {@code keylessReturns} with its index. */
 record HttpAuditSources(
         PayoutdbClient client,
-        ProviderClient provider,
-        List<ProviderClient> retiredProviders,
+        List<ProviderClient> providers,
         ForeignReceipts foreignReceipts,
-        KeylessReturns keylessReturns)
+        List<KeylessReturns> keylessReturns)
         implements AuditSources {
+    HttpAuditSources(PayoutdbClient client, List<ProviderClient> providers, ForeignReceipts foreignReceipts) {
+        this(
+                client,
+                providers,
+                foreignReceipts,
+                IntStream.range(0, providers.size())
+                        .mapToObj(index -> new KeylessReturns(providers.get(index), index))
+                        .toList());
+    }
+
     @Override
-    public boolean scansWholeLog() {
-        return retiredProviders.isEmpty();
+    public int getProviderCount() {
+        return providers.size();
     }
 
     @Override
@@ -88,33 +97,36 @@ record HttpAuditSources(
     }
 
     @Override
-    public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
-        provider.listReceipts(afterReceiptId)
-                .forEachPage(Listing.MAX_PAGE_SIZE, page -> pageConsumer.accept(convertReceipts(page)));
+    public void scanReceipts(
+            int providerIndex, @Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
+        providers
+                .get(providerIndex)
+                .listReceipts(afterReceiptId)
+                .forEachPage(Listing.MAX_PAGE_SIZE, page -> pageConsumer.accept(convertReceipts(providerIndex, page)));
     }
 
-    List<AuditRecord> convertReceipts(List<ProviderClient.Receipt> receipts) {
+    List<AuditRecord> convertReceipts(int providerIndex, List<ProviderClient.Receipt> receipts) {
         return receipts.stream()
-                .filter(receipt -> !keylessReturns.coverIfKeyless(receipt) && !foreignReceipts.contains(receipt))
-                .map(AuditRecord::fromReceipt)
+                .filter(receipt -> !keylessReturns.get(providerIndex).coverIfKeyless(receipt)
+                        && !foreignReceipts.contains(receipt))
+                .map(receipt -> AuditRecord.fromReceipt(receipt, providerIndex))
                 .toList();
     }
 
     @Override
-    public Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+    public Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
+        KeylessReturns returns = keylessReturns.get(receipt.providerIndex());
         if (isExpected) {
-            keylessReturns.scanLogs(listProviders());
+            returns.scanLog();
         }
-        return keylessReturns.findReturn(receiptId);
+        return returns.findReturn(receipt.receiptId());
     }
 
     @Override
     public List<AuditRecord> listUnjoinedRecords() {
-        return keylessReturns.listUnjoinedRecords(listProviders(), foreignReceipts::contains);
-    }
-
-    private List<ProviderClient> listProviders() {
-        return Stream.concat(Stream.of(provider), retiredProviders.stream()).toList();
+        return keylessReturns.stream()
+                .flatMap(returns -> returns.listUnjoinedRecords(foreignReceipts::contains).stream())
+                .toList();
     }
 
     @Override
@@ -126,10 +138,11 @@ record HttpAuditSources(
 
     @Override
     public List<AuditRecord> lookUpReceipts(List<String> keys) {
-        return listProviders().stream()
-                .flatMap(bank -> bank.lookUpReceipts(keys).stream())
-                .filter(receipt -> !keylessReturns.addIfKeyless(receipt))
-                .map(AuditRecord::fromReceipt)
+        return IntStream.range(0, providers.size())
+                .boxed()
+                .flatMap(index -> providers.get(index).lookUpReceipts(keys).stream()
+                        .filter(receipt -> !keylessReturns.get(index).addIfKeyless(receipt))
+                        .map(receipt -> AuditRecord.fromReceipt(receipt, index)))
                 .toList();
     }
 }

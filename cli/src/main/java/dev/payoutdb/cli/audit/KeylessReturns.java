@@ -13,15 +13,22 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
-/** The returns that name only the returned receipt, and that neither a join nor a lookup by key can find. It is thread-safe. */
+/** One provider's returns that name only the returned receipt, and that neither a join nor a lookup by key can find. It is thread-safe. */
 final class KeylessReturns {
+    private final ProviderClient provider;
+    private final int providerIndex;
     private final Map<String, AuditRecord> returnsByReturnedId = new ConcurrentHashMap<>();
 
     /** The returned receipts of those returns that the audit covers, and of those that it has joined with a key. */
     private final Set<String> coveredIds = ConcurrentHashMap.newKeySet();
 
     private final Set<String> joinedIds = ConcurrentHashMap.newKeySet();
-    private boolean hasScannedLogs;
+    private boolean hasScannedLog;
+
+    KeylessReturns(ProviderClient provider, int providerIndex) {
+        this.provider = provider;
+        this.providerIndex = providerIndex;
+    }
 
     /** As {@link #addIfKeyless}, for a receipt that the audit must account for. */
     boolean coverIfKeyless(ProviderClient.Receipt receipt) {
@@ -33,21 +40,21 @@ final class KeylessReturns {
     }
 
     /**
-     * Returns the returned receipt of each covered return that no key has taken, or the return itself if no log has that receipt.
-     * It omits the receipts that {@code isForeign} accepts, and reads the whole logs if there is such a return.
+     * Returns the returned receipt of each covered return that no key has taken, or the return itself if the log lacks that receipt.
+     * It omits the receipts that {@code isForeign} accepts, and reads the whole log if there is such a return.
      */
-    List<AuditRecord> listUnjoinedRecords(List<ProviderClient> providers, Predicate<ProviderClient.Receipt> isForeign) {
+    List<AuditRecord> listUnjoinedRecords(Predicate<ProviderClient.Receipt> isForeign) {
         Set<String> openIds = new TreeSet<>(Sets.difference(coveredIds, joinedIds));
         List<AuditRecord> records = new ArrayList<>();
         if (!openIds.isEmpty()) {
-            providers.forEach(provider -> provider.listReceipts(null).stream().forEach(receipt -> {
+            provider.listReceipts(null).stream().forEach(receipt -> {
                 if (receipt.invalidReason().isEmpty()
                         && !receipt.isReturn()
                         && openIds.remove(receipt.receiptId())
                         && !isForeign.test(receipt)) {
-                    records.add(AuditRecord.fromReceipt(receipt));
+                    records.add(AuditRecord.fromReceipt(receipt, providerIndex));
                 }
-            }));
+            });
         }
         openIds.forEach(receiptId -> records.add(requireNonNull(returnsByReturnedId.get(receiptId))));
         return records;
@@ -57,16 +64,17 @@ final class KeylessReturns {
     boolean addIfKeyless(ProviderClient.Receipt receipt) {
         boolean isKeyless = receipt.isReturn() && receipt.idempotencyKey().isEmpty();
         if (isKeyless) {
-            returnsByReturnedId.putIfAbsent(receipt.returnedReceiptId(), AuditRecord.fromReceipt(receipt));
+            returnsByReturnedId.putIfAbsent(
+                    receipt.returnedReceiptId(), AuditRecord.fromReceipt(receipt, providerIndex));
         }
         return isKeyless;
     }
 
-    /** Reads the whole logs of {@code providers}, at most once. */
-    synchronized void scanLogs(List<ProviderClient> providers) {
-        if (!hasScannedLogs) {
-            providers.forEach(provider -> provider.listReceipts(null).stream().forEach(this::addIfKeyless));
-            hasScannedLogs = true;
+    /** Reads the whole log, at most once. */
+    synchronized void scanLog() {
+        if (!hasScannedLog) {
+            provider.listReceipts(null).stream().forEach(this::addIfKeyless);
+            hasScannedLog = true;
         }
     }
 

@@ -2,6 +2,7 @@ package dev.payoutdb.cli.audit;
 
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.ProviderClient;
 import dev.payoutdb.client.ProviderClient.Receipt;
 import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.Payout;
@@ -33,16 +34,26 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
     }
 
     @Override
-    public void scanReceipts(@Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
-        Listing<Receipt> log = all.provider()
-                .listReceipts(afterReceiptId == null && isLogOrdered ? findEarlierReceiptId() : afterReceiptId);
+    public int getProviderCount() {
+        return all.getProviderCount();
+    }
+
+    @Override
+    public void scanReceipts(
+            int providerIndex, @Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
+        ProviderClient provider = all.providers().get(providerIndex);
+        Listing<Receipt> log = provider.listReceipts(
+                afterReceiptId == null && isLogOrdered ? findEarlierReceiptId(provider) : afterReceiptId);
         String cursor = null;
         do {
             Page<Receipt> page = log.getPage(cursor, Listing.MAX_PAGE_SIZE);
-            pageConsumer.accept(all.convertReceipts(page.data().stream()
-                    .filter(receipt ->
-                            receipt.findReceivedAt().map(range::contains).orElse(true))
-                    .toList()));
+            pageConsumer.accept(all.convertReceipts(
+                    providerIndex,
+                    page.data().stream()
+                            .filter(receipt -> receipt.findReceivedAt()
+                                    .map(range::contains)
+                                    .orElse(true))
+                            .toList()));
             cursor = isLogOrdered
                             && !page.data().isEmpty()
                             && page.data().stream().allMatch(this::isAfterRange)
@@ -63,7 +74,7 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
      * Returns the ID of a receipt from shortly before the range, or null to read the log from its start. The provider's API
      * cannot seek by time, so this takes the receipt of an earlier payout, and checks its time by the provider's own clock.
      */
-    private @Nullable String findEarlierReceiptId() {
+    private @Nullable String findEarlierReceiptId(ProviderClient provider) {
         Instant start = range.since();
         if (start == null) {
             return null;
@@ -78,7 +89,7 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
                 middle = low.plus(Duration.between(low, high).dividedBy(2))) {
             Optional<Payout> payout = operator.listPayouts(0, null, new TimeRange(middle, high))
                     .findFirst()
-                    .filter(found -> found.receiptId() != null && wasReceivedBefore(found, limit));
+                    .filter(found -> found.receiptId() != null && wasReceivedBefore(provider, found, limit));
             if (payout.isPresent()) {
                 receiptId = payout.get().receiptId();
                 low = payout.get().createdAt();
@@ -89,15 +100,15 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
         return receiptId;
     }
 
-    private boolean wasReceivedBefore(Payout payout, Instant limit) {
-        return all.provider().lookUpReceipts(List.of(payout.idempotencyKey())).stream()
+    private boolean wasReceivedBefore(ProviderClient provider, Payout payout, Instant limit) {
+        return provider.lookUpReceipts(List.of(payout.idempotencyKey())).stream()
                 .anyMatch(receipt -> receipt.receiptId().equals(payout.receiptId())
                         && receipt.findReceivedAt().filter(limit::isAfter).isPresent());
     }
 
     @Override
-    public Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
-        return all.findKeylessReturn(receiptId, isExpected);
+    public Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
+        return all.findKeylessReturn(receipt, isExpected);
     }
 
     @Override

@@ -63,7 +63,7 @@ class AuditorTest {
         }
         sources.laterRecords.addAll(sources.receipts);
         sources.laterRecords.add(new AuditRecord(
-                true, "twice", "w1", 5, "USD", PayoutState.PAID, "later", false, "", false, "", false, false));
+                true, "twice", "w1", 5, "USD", PayoutState.PAID, "later", false, "", false, "", false, false, 0));
         assertThat(runAudit(Duration.ZERO).findings())
                 .map(finding -> finding.kind() + " " + finding.idempotencyKey())
                 .containsExactly("duplicate twice");
@@ -103,7 +103,8 @@ class AuditorTest {
                         true,
                         "",
                         false,
-                        false),
+                        false,
+                        0),
                 new AuditRecord(
                         true,
                         "returned",
@@ -117,14 +118,15 @@ class AuditorTest {
                         true,
                         "",
                         false,
-                        false)));
+                        false,
+                        0)));
         assertThat(runAudit(Duration.ZERO).findings()).isEmpty();
     }
 
     @Test
     void waitsForUncertainPayoutThatSlowBankThenPays() throws Exception {
         sources.payouts.add(new AuditRecord(
-                false, "slow", "w1", 5, "USD", PayoutState.UNCERTAIN, "", false, "", false, "", true, false));
+                false, "slow", "w1", 5, "USD", PayoutState.UNCERTAIN, "", false, "", false, "", true, false, 0));
         sources.laterRecords.addAll(
                 List.of(createPayout("slow", 5, PayoutState.PAID), createReceipt("slow", 5, PayoutState.PAID)));
         assertThat(runAudit(Duration.ofMinutes(1)).findings()).isEmpty();
@@ -134,8 +136,8 @@ class AuditorTest {
     void findsKeylessReturnOfReceiptThatOnlyALookupShows() throws Exception {
         sources.payouts.add(createPayout("imported", 5, PayoutState.PAID));
         sources.laterRecords.add(createReceipt("imported", 5, PayoutState.PAID));
-        sources.keylessReturn =
-                new AuditRecord(true, "", "", 0, "", PayoutState.DECLINED, "return", false, "", true, "", false, false);
+        sources.keylessReturn = new AuditRecord(
+                true, "", "", 0, "", PayoutState.DECLINED, "return", false, "", true, "", false, false, 0);
         assertThat(runAudit(Duration.ZERO).findings())
                 .map(finding -> finding.kind() + " " + finding.idempotencyKey())
                 .containsExactly("unrecorded_receipt imported");
@@ -166,7 +168,8 @@ class AuditorTest {
                         false,
                         "",
                         true,
-                        false),
+                        false,
+                        0),
                 createPayout("queued", 5, PayoutState.PENDING)));
         AuditReport report = runAudit(Duration.ZERO);
         assertThat(report.balanced()).isFalse();
@@ -212,20 +215,21 @@ class AuditorTest {
                         true,
                         "",
                         false,
-                        false)));
+                        false,
+                        0)));
         assertThat(runAudit(Duration.ZERO).findings())
                 .map(Finding::kind)
                 .containsExactly(Finding.Kind.UNRECORDED_RECEIPT);
 
         sources.laterRecords.add(new AuditRecord(
-                false, "first", "w1", 5, "USD", PayoutState.DECLINED, "", false, "", true, "second", false, false));
+                false, "first", "w1", 5, "USD", PayoutState.DECLINED, "", false, "", true, "second", false, false, 0));
         AuditReport report = runAudit(Duration.ZERO);
         assertThat(report.balanced()).isTrue();
         assertThat(report.currencies().getFirst().returnedMinor()).isEqualTo(5);
     }
 
     private static AuditRecord createReplacedPayout(String key, PayoutState state, String replacedBy) {
-        return new AuditRecord(false, key, "w1", 5, "USD", state, "", false, "", false, replacedBy, false, false);
+        return new AuditRecord(false, key, "w1", 5, "USD", state, "", false, "", false, replacedBy, false, false, 0);
     }
 
     private AuditReport runAudit(Duration settleTimeout) throws Exception {
@@ -238,12 +242,12 @@ class AuditorTest {
     }
 
     private static AuditRecord createPayout(String key, long amountMinor, PayoutState state) {
-        return new AuditRecord(false, key, "w1", amountMinor, "USD", state, "", false, "", false, "", false, false);
+        return new AuditRecord(false, key, "w1", amountMinor, "USD", state, "", false, "", false, "", false, false, 0);
     }
 
     private static AuditRecord createReceipt(String key, long amountMinor, PayoutState result) {
         return new AuditRecord(
-                true, key, "w1", amountMinor, "USD", result, "receipt-" + key, false, "", false, "", false, false);
+                true, key, "w1", amountMinor, "USD", result, "receipt-" + key, false, "", false, "", false, false, 0);
     }
 
     private static final class FakeSources implements AuditSources {
@@ -256,7 +260,7 @@ class AuditorTest {
         AuditRecord keylessReturn;
 
         @Override
-        public Optional<AuditRecord> findKeylessReturn(String receiptId, boolean isExpected) {
+        public Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
             return Optional.ofNullable(keylessReturn);
         }
 
@@ -271,7 +275,7 @@ class AuditorTest {
         }
 
         @Override
-        public void scanReceipts(String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
+        public void scanReceipts(int providerIndex, String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
             pageConsumer.accept(afterReceiptId == null ? receipts : List.of());
         }
 

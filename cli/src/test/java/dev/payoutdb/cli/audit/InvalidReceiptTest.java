@@ -204,6 +204,39 @@ class InvalidReceiptTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "--before=2027-01-01"})
+    void findsAPaymentWithoutAPayoutInTheLogOfARetiredProvider(String option) throws IOException {
+        HttpServer retired = startServer(List.of(VALID, OTHER));
+        try {
+            String[] options = Stream.of(formatRetiredOption(retired), option)
+                    .filter(text -> !text.isEmpty())
+                    .toArray(String[]::new);
+
+            assertThat(runAudit(List.of(), 4, options).findValuesAsText("kind"))
+                    .containsExactly("receipt_without_payout");
+        } finally {
+            retired.stop(0);
+        }
+    }
+
+    @Test
+    void keepsEqualReceiptIdsOfTwoProvidersApart() throws IOException {
+        String bankReturn = "{\"receipt_id\": \"r3\", \"result\": \"returned\", \"returned_receipt_id\": \"r1\"}";
+        HttpServer retired = startServer(List.of(VALID));
+        try {
+            String option = formatRetiredOption(retired);
+
+            assertThat(runAudit(List.of(OTHER.replace("r2", "r1"), bankReturn), 4, option)
+                            .findValuesAsText("idempotency_key"))
+                    .containsExactly("b");
+            assertThat(runAudit(List.of(VALID), 4, option).findValuesAsText("kind"))
+                    .containsExactly("duplicate");
+        } finally {
+            retired.stop(0);
+        }
+    }
+
     private String formatRetiredOption(HttpServer retired) {
         return "--retired-provider=http://127.0.0.1:%d=%s"
                 .formatted(retired.getAddress().getPort(), directory.resolve("token"));
