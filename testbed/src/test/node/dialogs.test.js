@@ -136,4 +136,27 @@ test("promises no payment that a pause prevents, and no end while a shard's ledg
   await page.unrouteAll({ behavior: 'wait' });
 });
 
+/** Makes the page see each reply to `pattern` as `transform` changes it. */
+async function transformReplies(pattern, transform) {
+  await page.route(pattern, async (route) => route.fulfill({ json: transform(await (await route.fetch()).json()) }));
+}
+
+test('offers to repeat a cancellation that left rows undecided', async () => {
+  await transformReplies(/\/v1\/pay-runs\/late-run(\?|$)/, (run) => ({ ...run, undecided_count: 1 }));
+  await openPage('pay-runs?search=late-run');
+  await getButton('Repeat cancellation').click();
+  await submitDialog('Stop its payouts');
+  await dialog.getByText('Cancelled: 0 payouts').waitFor();
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
+test('names the failed payouts that an incident leaves owed', async () => {
+  const totals = [{ state: 'cancelled', status: 'uncertain', currency: 'USD', count: 5, amount: '5.00', amount_minor: 500 }];
+  await transformReplies(/\/v1\/health(\?|$)/, (health) => ({ ...health, owed: { ...health.owed, count: 5, totals } }));
+  await transformReplies('**/v1/gap-ledgers?*', (list) => ({ ...list, data: list.data.map((ledger) => ({ ...ledger, totals })) }));
+  await openPage(`incidents/${(await send('/v1/gap-ledgers')).data[0].id}`);
+  await page.locator('.notice', { hasText: 'Review 5 failed payouts still owed' }).waitFor();
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
 test('had no script error, policy violation or outside request', () => assert.deepEqual(defects, []));

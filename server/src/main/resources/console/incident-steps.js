@@ -146,6 +146,14 @@ function* listFollowUpSteps(incident, showEntries) {
     const title = `These shards have ${formatNoun(shardUncertainCount - uncertainCount, 'uncertain payout')} outside this gap`;
     yield { tone: 'warning', title, action: createLink('#/uncertain', 'Review') };
   }
+  const countFailed = (totals) =>
+    countPayouts(totals, { state: 'declined' }) + countPayouts(totals, { state: 'cancelled' });
+  const unpaidCount = countFailed(store.health?.owed.totals ?? []);
+  if (unpaidCount > 0 && countFailed(incident.totals) > 0) {
+    const text = 'Those of this gap may be among them. Pay each again, or write it off.';
+    const title = `Review ${formatNoun(unpaidCount, 'failed payout')} still owed`;
+    yield { tone: 'warning', title, text, action: createLink('#/owed', 'Review') };
+  }
   const withheldAccounts = incident.ledgers.flatMap(getWithheldAccounts);
   if (withheldAccounts.length > 0) {
     const text = [

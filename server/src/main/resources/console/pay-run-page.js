@@ -130,7 +130,10 @@ function createSummary(run, getRun) {
       html('h1', 'Pay run ', createUserText(run.pay_run_id)),
       createBadge(run.fully_paid ? 'fully_paid' : 'not_fully_paid'),
       html('span.muted', `${formatNoun(run.payout_count, 'payout')}, ${formatCount(run.withdrawn_count)} withdrawn`),
-      !run.cancelled && createOperatorButton('Cancel pay run', () => openCancelDialog(run.pay_run_id, getRun)),
+      (!run.cancelled || run.undecided_count > 0) &&
+        createOperatorButton(run.cancelled ? 'Repeat cancellation' : 'Cancel pay run', () =>
+          openCancelDialog(run.pay_run_id, getRun),
+        ),
     ),
     html(
       'div.tiles',

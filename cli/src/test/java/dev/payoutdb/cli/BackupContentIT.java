@@ -45,8 +45,8 @@ class BackupContentIT extends AbstractCommandTest {
             CommandRun.run("backup", "verify", backup.toString()).expectExit(ExitCodes.INVALID_INPUT);
         }
 
-        ObjectNode firstVersion =
-                intact.put("format_version", 1).remove(List.of("manifest_sha256", "revoked_token_sha256"));
+        ObjectNode firstVersion = intact.put("format_version", 1)
+                .remove(List.of("manifest_sha256", "revoked_token_sha256", "max_staleness_ms"));
         Files.writeString(file, firstVersion.toString());
         CommandRun.run("backup", "verify", backup.toString()).expectExit(0);
     }

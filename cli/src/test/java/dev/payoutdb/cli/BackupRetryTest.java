@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.StateHeader;
 import java.io.ByteArrayOutputStream;
@@ -14,18 +15,81 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupRetryTest {
     private final AtomicInteger streamCount = new AtomicInteger();
+    private volatile Runnable onRequest = () -> {};
 
     @Test
-    void copiesAShardAgainAfterItsStreamBreaks(@TempDir Path directory) throws IOException {
+    void refusesADirectoryThatAnotherBackupIsWriting(@TempDir Path directory) throws IOException {
+        List<CommandRun> otherRuns = new CopyOnWriteArrayList<>();
+        HttpServer server = startServer();
+        try {
+            onRequest = () -> {
+                onRequest = () -> {};
+                otherRuns.add(createBackup(server, directory, "--retry-timeout=1"));
+            };
+            Files.writeString(directory.resolve("token"), "secret");
+            createBackup(server, directory, "--retry-timeout=120").expectExit(0);
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(otherRuns.getFirst().expectExit(ExitCodes.REFUSED).errorOutput())
+                .contains("Another backup");
+        assertThat(directory.resolve("backup").toFile().list())
+                .containsExactlyInAnyOrder("manifest.json", "shard-0.zst");
+    }
+
+    @Test
+    void statesARecoveryPointThatAllowsForTheStaleness(@TempDir Path directory) throws IOException {
+        HttpServer server = startServer();
+        try {
+            Files.writeString(directory.resolve("token"), "secret");
+            createBackup(server, directory, "--max-staleness=3600").expectExit(0);
+        } finally {
+            server.stop(0);
+        }
+
+        Matcher times = Pattern.compile("begun at (\\S+), .* complete up to (\\S+)\\.")
+                .matcher(CommandRun.run(
+                                "backup", "verify", directory.resolve("backup").toString())
+                        .expectExit(0)
+                        .output());
+        assertThat(times.find()).isTrue();
+        assertThat(Duration.between(Instant.parse(times.group(2)), Instant.parse(times.group(1))))
+                .hasHours(1);
+    }
+
+    private HttpServer startServer() throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::sendReply);
         server.start();
+        return server;
+    }
+
+    private static CommandRun createBackup(HttpServer server, Path directory, String option) {
+        return CommandRun.run(
+                "backup",
+                "create",
+                directory.resolve("backup").toString(),
+                "--url=http://127.0.0.1:" + server.getAddress().getPort(),
+                "--token-file=" + directory.resolve("token"),
+                option);
+    }
+
+    @Test
+    void copiesAShardAgainAfterItsStreamBreaks(@TempDir Path directory) throws IOException {
+        HttpServer server = startServer();
         String backup = directory.resolve("backup").toString();
         try {
             CommandRun run = CommandRun.run(
@@ -43,6 +107,7 @@ class BackupRetryTest {
     }
 
     private void sendReply(HttpExchange exchange) throws IOException {
+        onRequest.run();
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         boolean isTruncated = false;
         if (exchange.getRequestURI().getPath().endsWith("/backup")) {

@@ -15,6 +15,7 @@ import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException.UnavailableException;
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.proto.StateHeader;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -55,14 +56,15 @@ public final class BackupCommand {
                     Text.formatCount(file.sizeBytes()));
         }
         terminal.printTable(table);
-        terminal.printLine("Verified backup %s of cluster %s, begun at %s, with %s payouts."
+        terminal.printLine("Verified backup %s of cluster %s, begun at %s, with %s payouts. It is complete up to %s."
                 .formatted(
                         manifest.id(),
                         manifest.clusterId(),
                         Text.formatTime(Instant.ofEpochMilli(manifest.createdAtMs())),
                         Text.formatCount(manifest.shards().stream()
                                 .mapToLong(ShardFile::payoutCount)
-                                .sum())));
+                                .sum()),
+                        manifest.describeRecoveryPoint()));
     }
 
     @Command(
@@ -88,7 +90,7 @@ public final class BackupCommand {
         @Option(
                 names = "--max-staleness",
                 paramLabel = "S",
-                defaultValue = "60",
+                defaultValue = "" + BackupManifest.DEFAULT_MAX_STALENESS_SECONDS,
                 description = "Seconds that a follower may lag. Default: ${DEFAULT-VALUE}.")
         int maxStalenessSeconds;
 
@@ -102,30 +104,30 @@ public final class BackupCommand {
             checkUsage(maxMebibytesPerSecond >= 1, "--max-rate must be at least 1");
             checkUsage(maxStalenessSeconds >= 5, "--max-staleness must be at least 5");
             BackupDirectory backup = new BackupDirectory(outputDirectory);
+            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::backupToken));
+                    Closeable _ = backup.lockForWriting()) {
+                printManifest(writeBackup(client.createOperatorClient(), backup), getTerminal(), json);
+            }
+            return ExitCodes.OK;
+        }
+
+        private BackupManifest writeBackup(OperatorClient operator, BackupDirectory backup)
+                throws IOException, InterruptedException {
             RateLimiter limiter = RateLimiter.create(Math.scalb((double) maxMebibytesPerSecond, 20));
             long createdAtMs = System.currentTimeMillis();
-            List<CopiedShard> shards;
-            List<String> revokedTokenHashes;
-            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::backupToken))) {
-                OperatorClient operator = client.createOperatorClient();
-                backup.prepareForWriting();
-                shards = Tasks.runAll(
-                        operator.listShards(),
-                        THREAD_COUNT,
-                        shard -> copyShard(operator, shard.shard(), backup, limiter));
-                revokedTokenHashes = operator.listRevokedTokenHashes();
-            }
+            List<CopiedShard> shards = Tasks.runAll(
+                    operator.listShards(), THREAD_COUNT, shard -> copyShard(operator, shard.shard(), backup, limiter));
             BackupManifest manifest = new BackupManifest(
                     BackupManifest.FORMAT_VERSION,
                     UUID.randomUUID().toString(),
                     shards.getFirst().clusterId(),
                     Release.VERSION,
                     createdAtMs,
+                    1_000L * maxStalenessSeconds,
                     shards.stream().map(CopiedShard::file).toList(),
-                    revokedTokenHashes);
+                    operator.listRevokedTokenHashes());
             backup.writeManifest(manifest);
-            printManifest(manifest, getTerminal(), json);
-            return ExitCodes.OK;
+            return manifest;
         }
 
         /** A copy that breaks off, as when its follower dies, starts again from the first row. */

@@ -20,11 +20,15 @@ import dev.payoutdb.server.node.state.StateBackup;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.disk.DurableFiles;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** The files of one backup: {@code manifest.json}, and a Zstandard frame with the {@link StateBackup} of each shard. */
 record BackupDirectory(Path path) {
@@ -43,15 +47,45 @@ record BackupDirectory(Path path) {
         return path.resolve("shard-" + shard + ".zst");
     }
 
-    /** Creates the directory. It may hold the files of an attempt that failed, but no finished backup. */
-    void prepareForWriting() throws IOException {
+    /** Creates the directory, and returns its lock. It may hold the files of an attempt that failed, but no finished backup. */
+    Closeable lockForWriting() throws IOException {
+        // The first check leaves a finished backup untouched. The second holds the lock.
+        checkNoBackup();
+        if (!Files.isDirectory(path)) {
+            Directories.createPrivateDirectory(path.toAbsolutePath());
+        }
+        FileChannel channel = FileChannel.open(getLockPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (!tryLock(channel)) {
+                throw new CommandException(
+                        ExitCodes.REFUSED,
+                        "Another backup is being written to %s. Give each backup its own directory.".formatted(path));
+            }
+            checkNoBackup();
+            return channel;
+        } catch (IOException | RuntimeException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    private Path getLockPath() {
+        return path.resolve("LOCK");
+    }
+
+    private void checkNoBackup() {
         if (Files.exists(getManifestPath())) {
             throw new CommandException(
                     ExitCodes.REFUSED,
                     "%s already holds a backup. Give each backup its own directory.".formatted(path));
-        }
-        if (!Files.isDirectory(path)) {
-            Directories.createPrivateDirectory(path.toAbsolutePath());
         }
     }
 
@@ -121,6 +155,8 @@ record BackupDirectory(Path path) {
         ObjectNode tree = JSON.valueToTree(manifest);
         tree.put(CHECKSUM_FIELD, computeChecksum(tree));
         DurableFiles.writePrivateFile(getManifestPath(), tree.toPrettyString() + "\n");
+        // The manifest now refuses other writers.
+        Files.deleteIfExists(getLockPath());
     }
 
     private static String computeChecksum(JsonNode fields) {
@@ -138,7 +174,9 @@ record BackupDirectory(Path path) {
             JsonNode tree = JSON.readTree(file.toFile());
             int formatVersion = tree.path("format_version").asInt();
             if (formatVersion == BackupManifest.FIRST_FORMAT_VERSION) {
-                ((ObjectNode) tree).putArray("revoked_token_sha256");
+                ((ObjectNode) tree)
+                        .put("max_staleness_ms", 1_000L * BackupManifest.DEFAULT_MAX_STALENESS_SECONDS)
+                        .putArray("revoked_token_sha256");
             } else if (formatVersion != BackupManifest.FORMAT_VERSION) {
                 throw createInvalid(
                         file,

@@ -4,7 +4,6 @@ import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
-import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.core.proto.BackupId;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.TopologyFile;
@@ -14,7 +13,6 @@ import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -97,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Tasks.runAll(targets, BackupCommand.THREAD_COUNT, target -> {
                     Integer shard = topology.getProcess(target.name()).shard();
                     if (shard == null) {
-                        Formatter.format(topologyPath, target.name(), target.dataDirectory());
+                        Formatter.format(topologyPath, target.name(), target.dataDirectory(), true);
                         if (topology.getProcess(target.name()).kind() == ProcessKind.COORDINATOR) {
                             Restorer.restoreRevocations(
                                     topology, target.name(), target.dataDirectory(), manifest.revokedTokenSha256());
@@ -115,8 +113,8 @@ public final class RestoreCommand implements Callable<Integer> {
                         ? "This backup holds no token revocations. Before the start, revoke every revoked credential in each router's file."
                         : "Before the start, revoke again the credentials that were revoked after the backup.");
         terminal.printLine(
-                "The backup began at %s. Next: start the cluster, confirm the fence, sign off, and repeat the later payrolls and orders."
-                        .formatted(Text.formatTime(Instant.ofEpochMilli(manifest.createdAtMs()))));
+                "The backup is complete up to %s. Next: start the cluster, confirm the fence, sign off, and repeat the later payrolls and orders."
+                        .formatted(manifest.describeRecoveryPoint()));
     }
 
     private static void checkTargets(TopologyFile topology, BackupManifest manifest, List<Target> targets)

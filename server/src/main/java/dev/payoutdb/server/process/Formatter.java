@@ -27,11 +27,16 @@ public final class Formatter {
      * that the cluster has committed nothing, so a replacement for a lost one must start on an empty directory instead.
      */
     public static void format(Path topologyPath, String name, Path dataDirectory) {
+        format(topologyPath, name, dataDirectory, false);
+    }
+
+    /** With {@code isRestore}, a witness lets no shard start from empty nodes. */
+    public static void format(Path topologyPath, String name, Path dataDirectory, boolean isRestore) {
         TopologyFile file = TopologyFile.read(topologyPath);
         ProcessConfig process = file.getProcess(name);
         try (DataDirectory directory = DataDirectory.create(dataDirectory, file, process)) {
             switch (process.kind()) {
-                case WITNESS -> formatWitness(file.toTopology(), name, directory);
+                case WITNESS -> formatWitness(file.toTopology(), name, directory, isRestore);
                 case COORDINATOR -> ZooKeeperStore.format(directory.getZooKeeperPath());
                 case NODE, GATEWAY, ROUTER -> {}
             }
@@ -39,14 +44,14 @@ public final class Formatter {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The loop has no work left, so nothing waits for its end.
-    private static void formatWitness(Topology topology, String name, DataDirectory directory) {
+    private static void formatWitness(Topology topology, String name, DataDirectory directory, boolean isRestore) {
         EventLoopGroup group = NettyTransport.createGroup("format");
         CompletableFuture<@Nullable Void> formatted = new CompletableFuture<>();
         EventLoop loop = new NettyEventLoop(group.next(), Runnable::run, formatted::completeExceptionally);
         loop.execute(() -> {
             try (FileDisk disk = new FileDisk(directory.getLogPath());
                     LogStore store = JournalLogStore.open(disk, loop, topology.getSetting(Setting.LOG_SEGMENT_BYTES))) {
-                Witness.format(topology, name, store);
+                Witness.format(topology, name, store, isRestore);
             }
             formatted.complete(null);
         });

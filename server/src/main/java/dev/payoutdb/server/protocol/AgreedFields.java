@@ -31,7 +31,7 @@ public final class AgreedFields {
     private static final String SIGN_OFF = "sign_off";
     private static final String SETTING_PREFIX = "settings.";
     /** Followed by a node's name. The value is its site. */
-    private static final String NODE_PREFIX = "nodes.";
+    public static final String NODE_PREFIX = "nodes.";
     /** Followed by a group's name. The value lists its witnesses as {@code name@site}. */
     private static final String WITNESS_GROUP_PREFIX = "witness_groups.";
 

@@ -73,14 +73,15 @@ public final class Witness {
         shards.values().forEach(state -> state.identifyStore(location));
     }
 
-    /** Marks an empty store as a member of a new cluster, which has committed nothing. The caller closes the store. */
-    public static void format(Topology topology, String witnessName, LogStore store) {
+    /** Marks an empty store as a member of a new or restored cluster, which has committed nothing yet. The caller closes the store. */
+    public static void format(Topology topology, String witnessName, LogStore store, boolean isRestore) {
         String group = topology.getProcess(witnessName).witnessGroup();
         for (int shard = 0; shard < topology.getShardCount(); shard++) {
             if (topology.getInitialWitnessGroup(shard).equals(group)) {
                 store.getLog(shard)
                         .setMetadata(WitnessMetadata.newBuilder()
                                 .setAdmittedOnce(true)
+                                .setFormattedForRestore(isRestore)
                                 .build()
                                 .toByteString());
             }

@@ -232,6 +232,7 @@ final class WitnessShard {
                         || getActiveLog().hasDamage())
                 .setLog(storage.getReadableSummary())
                 .setCommittedPosition(committedPosition)
+                .setFormattedForRestore(storage.getMetadata().getFormattedForRestore())
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
                 .build();
     }

@@ -95,7 +95,7 @@ public final class Machine {
         loop = new SimulatedEventLoop(world, spec.name(), maxBlockingNanos, this::handleFailure);
         if (spec.kind() == ProcessKind.WITNESS) {
             try (LogStore logStore = openJournal()) {
-                Witness.format(cluster.getTopology(), processName, logStore);
+                Witness.format(cluster.getTopology(), processName, logStore, false);
             }
         }
         loop.terminate();

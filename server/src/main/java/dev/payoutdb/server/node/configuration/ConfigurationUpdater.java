@@ -185,8 +185,11 @@ public final class ConfigurationUpdater {
                 subject + " " + field,
                 "The witnesses' topology files have %s='%s', which differs from the value in force before the forced failover or restore, '%s'."
                         .formatted(field, value, configuration.getRecord().getFieldsOrDefault(field, "")),
-                "Correct the files, or apply the value with: payoutdb configuration confirm '%s=%s' --all"
-                        .formatted(field, value)));
+                "Correct the files, or apply the value with: payoutdb configuration confirm '%s=%s' %s"
+                        .formatted(
+                                field,
+                                value,
+                                field.startsWith(AgreedFields.NODE_PREFIX) ? "--shard " + context.shard() : "--all")));
         if (!agreedProvider.isEmpty()
                 && !agreedProvider.equals(getProviderAtLogEnd())
                 && !unconfirmedValues.containsKey(AgreedFields.PROVIDER)) {

@@ -105,6 +105,10 @@ final class CandidacyPreconditions {
                     "the witnesses are empty, and a new history starts only when every node is empty too. These nodes have data or do not answer: "
                             + String.join(", ", nodes));
         }
+        if (startsNewCluster && statuses.stream().anyMatch(WitnessStatus::getFormattedForRestore)) {
+            return Optional.of(
+                    "the witnesses were formatted by a restore, and no node holds the backup. Stop the shard's nodes, move their data directories away, and run payoutdb restore for each");
+        }
         return Optional.empty();
     }
 

@@ -4,6 +4,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.runtime.Environment;
@@ -37,6 +38,9 @@ final class ScriptedApi implements AutoCloseable, Network {
     /** Returns the reply of a shard to a request. */
     volatile BiFunction<Integer, AdminRequest, AdminReply.Builder> primaries = (_, _) -> createReply(1);
 
+    /** The reply to every request for the coordinator, which is silent while this is null. */
+    volatile CoordinatorReply coordinatorReply;
+
     /** Delays the replies of shard 1 to operator requests. */
     volatile long secondShardDelayMs;
 
@@ -53,6 +57,7 @@ final class ScriptedApi implements AutoCloseable, Network {
         token = file.add("tester", Role.OPERATOR);
         List<ProcessSpec> processes = List.of(
                 new ProcessSpec("router", ProcessKind.ROUTER, "east", ProcessSpec.NO_SHARD, ""),
+                new ProcessSpec("coordinator", ProcessKind.COORDINATOR, "east", ProcessSpec.NO_SHARD, ""),
                 new ProcessSpec("node-0", ProcessKind.NODE, "east", 0, ""),
                 new ProcessSpec("node-1", ProcessKind.NODE, "east", 1, ""));
         Topology topology = new Topology("test", List.of("group", "group"), processes, false, Map.of());
@@ -111,6 +116,8 @@ final class ScriptedApi implements AutoCloseable, Network {
                     .setPrimary(peer));
         } else if (request.hasAdminRequest()) {
             reply.setAdminReply(primaries.apply(request.getShard(), request.getAdminRequest()));
+        } else if (request.hasCoordinatorRequest() && coordinatorReply != null) {
+            reply.setCoordinatorReply(coordinatorReply);
         } else {
             return;
         }

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The sites, and what a router can tell about itself and its caller. */
 public final class ClusterEndpoints {
@@ -35,7 +36,12 @@ public final class ClusterEndpoints {
                 client.readSites(),
                 reply -> exchange.replyArray(
                         "data",
-                        getSites(),
+                        // A lost site may have been rebuilt under another name.
+                        Stream.concat(
+                                        getSites().stream(),
+                                        reply.getLostSitesList().stream().map(DeclareSite::getSite))
+                                .distinct()
+                                .toList(),
                         (json, site) -> writeSite(
                                 json,
                                 site,
@@ -51,9 +57,6 @@ public final class ClusterEndpoints {
 
     public void declareSite(Exchange exchange, boolean lost) {
         String site = exchange.getPathParameter("site");
-        if (!getSites().contains(site)) {
-            throw new Problem(ProblemCode.NOT_FOUND, "There is no such site. The sites are " + getSites());
-        }
         OperatorRequest.read(
                 exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, OperatorRequest.PRECONDITION_FIELDS, request -> {
                     DeclareSite declaration = DeclareSite.newBuilder()
@@ -65,6 +68,9 @@ public final class ClusterEndpoints {
                     long expectedVersion = lost && !request.hasField("expected_version")
                             ? 0
                             : request.getExpectedVersion("the site's version from GET /v1/sites");
+                    if (!getSites().contains(site) && (lost || expectedVersion == 0)) {
+                        throw new Problem(ProblemCode.NOT_FOUND, "There is no such site. The sites are " + getSites());
+                    }
                     exchange.continueAfter(
                             client.addCommitWait(client.declareSite(declaration, expectedVersion)),
                             stored -> exchange.reply(200, json -> writeSite(json, site, stored, lost)));
