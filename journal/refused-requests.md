@@ -51,7 +51,7 @@ payouts uncertain when we destroyed that region and started the other gateways. 
 ## What remains
 
 A refusal is lost if its gateway dies within the report's way and commit, together with or without the primary. The first false refusal
-whose receipts lag by more than `refusal_lookup_delay_ms` can still pay twice, unless a control key shows the lag.
+whose receipts lag by more than the [lag bound](bugs/overtaken-false-refusal-pays-twice.md) can still pay twice, unless a control key shows the lag.
 
 ## The request bound and 0.3.0
 

@@ -16,3 +16,5 @@ That now also holds on an idle cluster. Without it, every bad payout would hold 
 **Cost.** The last throttled request of a burst waits for the lag bound again.
 
 **Test.** `RefusalTest.verifiesNoThrottledRequestByADeferredPayout`.
+
+**Superseded.** A later request [no longer verifies a refusal](overtaken-false-refusal-pays-twice.md). That entry names the present tests.

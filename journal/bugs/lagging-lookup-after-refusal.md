@@ -27,3 +27,5 @@ each round that isolates a rejected payout, until [a later fix](rejected-payout-
 
 **Test.** `RefusalTest.paysAFalselyRefusedPayoutOnceAtALaggingBank`, `resendsOnceALaterRequestIsVisible`, `resendsAfterTheLagBoundWithoutALaterRequest` and
 `isolatesARejectedPayoutThatReturnsAfterTheLagBound`. The random simulation now refuses falsely with any lag up to its bound.
+
+**Superseded.** A later request [no longer verifies a refusal](overtaken-false-refusal-pays-twice.md). That entry names the present tests.

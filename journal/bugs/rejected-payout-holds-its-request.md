@@ -23,3 +23,5 @@ rejection of an adapter without `not_processed_statuses`. The bad payout itself 
 **Cost.** One more request for each shard's burst, and its last payout is later by one answer of the bank, or by about 3 s if the bank is slower.
 
 **Test.** `RefusalTest.paysTheValidPayoutsOfARejectedRequestOnAnIdleCluster`.
+
+**Superseded.** A later request [no longer verifies a refusal](overtaken-false-refusal-pays-twice.md). That entry names the present tests.

@@ -17,3 +17,5 @@
 **Cost.** While a breaker recovers, forming a batch may read 5,000 rows.
 
 **Test.** `BankBehaviorTest.paysThePayoutsBehindRejectedOnesAfterASwitchover`.
+
+**Superseded.** Such rejections [no longer open the circuit breaker](unsent-rejected-payouts-block-recovery.md).

@@ -69,7 +69,7 @@ public final class PayCommand extends ClientCommand {
     @Option(
             names = "--wait-timeout",
             paramLabel = "S",
-            defaultValue = "120",
+            defaultValue = "960",
             description = "End --wait when no row has settled for this many seconds. Default: ${DEFAULT-VALUE}.")
     private int waitTimeoutSeconds;
 

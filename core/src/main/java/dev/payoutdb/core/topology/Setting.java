@@ -87,7 +87,7 @@ public enum Setting {
     RECEIPT_RETENTION_POSITIONS(2_000_000, 0, Integer.MAX_VALUE),
     /** The most payouts that one gateway has at the provider without an answer. A provider's failure can leave them uncertain. */
     MAX_IN_FLIGHT_PAYOUTS(32_000, 1, 1_000_000),
-    /** How long after a refusal of a written request its keys are looked up. A later request may overtake it by this much. */
+    /** How long after a refusal of a written request its keys are first looked up. A resend also waits for the lag bound. */
     REFUSAL_LOOKUP_DELAY_MS(1_000, 0, 3_600_000),
     /** After the provider has processed a refused request, no refused payout is sent again until this is raised. */
     REFUSAL_TRUST_VERSION(1, 1, Integer.MAX_VALUE),

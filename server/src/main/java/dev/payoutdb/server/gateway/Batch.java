@@ -5,7 +5,7 @@ import dev.payoutdb.core.Protos;
 import java.util.List;
 
 /** A committed outbox batch that a primary handed over. */
-record Batch(IssuedPull pull, long position, List<ByteString> bodies, long receivedAtMs, boolean isDeferred) {
+record Batch(IssuedPull pull, long position, List<ByteString> bodies, long receivedAtMs, boolean isIsolated) {
     boolean hasSameRecorders(Batch other) {
         return pull.recorders().equals(other.pull.recorders());
     }

@@ -13,10 +13,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +33,13 @@ final class BatchSender {
     private static final long MAX_REQUEST_BYTES = 2 << 20;
     private static final long MAX_QUEUED_BYTES = 16 << 20;
     private static final long MAX_UNSETTLED_BYTES = 32 << 20;
-    /** A payout that is rejected this often in a request of its own is left to an operator. */
-    private static final int MAX_SOLE_REJECTIONS = 5;
+    /** This many different rejected requests without an answer between them are reported as a failure of the provider. */
+    private static final int MIN_REPORTED_REJECTIONS = 3;
+
+    private static final int MAX_COUNTED_REJECTIONS = 1_000;
+
+    /** Beyond the lag bound, the time within which a rejected payout is sent again. */
+    private static final long REJECTION_REPORT_MS = 40_000;
 
     private static final long MAX_PREFETCH_WAIT_MS = 250;
     private static final long RATE_WINDOW_MS = 250;
@@ -51,7 +58,6 @@ final class BatchSender {
      *
      * @param answerCount the sender's count when the request was sent
      * @param unwrittenCount its {@code consecutiveUnwrittenCount} at that time
-     * @param history the earlier rejections of its payouts
      * @param sentAtMs no byte of it was written before this monotonic time
      */
     private record Request(
@@ -60,7 +66,6 @@ final class BatchSender {
             long byteCount,
             long answerCount,
             int unwrittenCount,
-            RejectedPayouts.History history,
             long sentAtMs) {}
 
     private final Environment environment;
@@ -74,7 +79,8 @@ final class BatchSender {
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
     private final GatewayHealth health;
-    private final RejectedPayouts rejectedPayouts = new RejectedPayouts();
+    /** The hashes of the requests whose content the provider has rejected since its last answer. */
+    private final Set<Integer> rejectedRequestHashes = new HashSet<>();
     /** The send times of the unanswered requests, oldest first. */
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
 
@@ -89,6 +95,8 @@ final class BatchSender {
     private long lastAnsweredSentAtMs;
     private long answerCount;
     private long lastAnswerAtMs;
+    private long lastRejectionAtMs;
+    private String lastRejectionReason = "";
 
     BatchSender(
             Environment environment,
@@ -112,7 +120,6 @@ final class BatchSender {
     }
 
     void enqueue(Batch batch) {
-        rejectedPayouts.reactivateEntries(batch, environment.loop().monotonicMillis());
         queue.addLast(batch);
         queuedPayoutCount += batch.getPayoutCount();
         queuedByteCount += batch.getByteCount();
@@ -120,7 +127,6 @@ final class BatchSender {
 
     void checkTimeouts(long nowMs) {
         breaker.advanceTo(nowMs, getMaxInFlightPayouts());
-        rejectedPayouts.removeExpiredEntries(nowMs);
     }
 
     private int getMaxInFlightPayouts() {
@@ -146,8 +152,12 @@ final class BatchSender {
                 .filter(receipt -> !receipt.getReceiptId().isEmpty() && lastAnsweredSentAtMs > timeMs);
     }
 
-    long getLastAnsweredSentAtMs() {
-        return lastAnsweredSentAtMs;
+    /** Returns the provider's last error while it rejects the content of every request. */
+    Optional<String> findPersistentRejection(long nowMs) {
+        long reportMs = environment.getSetting(Setting.RECEIPT_LAG_BOUND_MS) + REJECTION_REPORT_MS;
+        return rejectedRequestHashes.size() >= MIN_REPORTED_REJECTIONS && nowMs - lastRejectionAtMs < reportMs
+                ? Optional.of(lastRejectionReason)
+                : Optional.empty();
     }
 
     /** Returns whether a request is overdue, and none has been answered since it was sent. */
@@ -169,15 +179,15 @@ final class BatchSender {
         return sendTimesMs.isEmpty() ? 0 : nowMs - sendTimesMs.getFirst();
     }
 
-    /** Returns the most payouts that a pull of {@code shard} may ask for now, which may be 0. */
-    int getMaxPullSize(int shard) {
+    /** Returns the most payouts that a pull may ask for now, which may be 0. */
+    int getMaxPullSize() {
         // While answers keep coming, batches may queue, so that a full window costs no round trip to a primary.
         boolean mayPrefetch = !breaker.isRecovering()
                 && environment.loop().monotonicMillis() - lastAnswerAtMs <= MAX_PREFETCH_WAIT_MS;
         if ((!hasCapacity() && !mayPrefetch) || queuedByteCount >= MAX_QUEUED_BYTES) {
             return 0;
         }
-        int maxPullSize = Math.min(getMaxRequestSize(), rejectedPayouts.getMaxPullSize(shard));
+        int maxPullSize = getMaxRequestSize();
         return mayPrefetch ? maxPullSize : Math.min(maxPullSize, breaker.getFreeCount());
     }
 
@@ -226,7 +236,7 @@ final class BatchSender {
                 reason = "deadline";
             } else if (requestSize == 0) {
                 reason = "circuit_open";
-            } else if (batch.getPayoutCount() > Math.min(requestSize, rejectedPayouts.getMaxBatchSize(batch))) {
+            } else if (batch.getPayoutCount() > requestSize) {
                 reason = "too_large";
             } else {
                 continue;
@@ -250,17 +260,16 @@ final class BatchSender {
         for (Iterator<Batch> batches = queue.iterator();
                 batches.hasNext() && bodies.size() < requestSize && byteCount < MAX_REQUEST_BYTES; ) {
             Batch batch = batches.next();
-            boolean isIsolated = rejectedPayouts.getMaxBatchSize(batch) != RejectedPayouts.NO_LIMIT;
             if (bodies.size() + batch.getPayoutCount() <= requestSize
                     && !batch.pull().isExpired(environment.loop())
-                    && (members.isEmpty() || (!isIsolated && batch.hasSameRecorders(members.getFirst())))
+                    && (members.isEmpty() || (!batch.isIsolated() && batch.hasSameRecorders(members.getFirst())))
                     && getTable(batch).selectBatch(batch.pull().getSequence())) {
                 batches.remove();
                 members.add(batch);
                 bodies.addAll(batch.bodies());
                 timeoutNanos = Math.min(timeoutNanos, batch.pull().getRemainingNanos(environment.loop()));
                 byteCount += batch.getByteCount();
-                if (isIsolated) {
+                if (batch.isIsolated()) {
                     break;
                 }
             }
@@ -277,13 +286,7 @@ final class BatchSender {
         sentPayouts.add(nowMs, bodies.size());
         sendTimesMs.addLast(nowMs);
         Request request = new Request(
-                members,
-                breaker.admitRequest(bodies.size()),
-                byteCount,
-                answerCount,
-                consecutiveUnwrittenCount,
-                rejectedPayouts.removePayouts(bodies),
-                nowMs);
+                members, breaker.admitRequest(bodies.size()), byteCount, answerCount, consecutiveUnwrittenCount, nowMs);
         WriteGrants.Gate gate = grants.openGate(members);
         provider.submit(bodies, nowNanos + timeoutNanos, gate, result -> {
             sendTimesMs.removeFirstOccurrence(nowMs);
@@ -303,10 +306,9 @@ final class BatchSender {
                     answerCount++;
                     lastAnswerAtMs = environment.loop().monotonicMillis();
                     breaker.recordAnswer(request.admission());
-                    if (!request.members().stream().allMatch(Batch::isDeferred)) {
-                        lastAnsweredReceipt = receipts.getLast();
-                        lastAnsweredSentAtMs = request.sentAtMs();
-                    }
+                    lastAnsweredReceipt = receipts.getLast();
+                    lastAnsweredSentAtMs = request.sentAtMs();
+                    rejectedRequestHashes.clear();
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
                 }
@@ -317,8 +319,9 @@ final class BatchSender {
             }
             case SubmitResult.Rejected rejected -> {
                 LOG.warn(
-                        "The provider rejected a request of {} payouts: {}",
+                        "The provider rejected a request of {} payouts, starting with key={}: {}",
                         request.admission().payoutCount(),
+                        request.members().getFirst().readKeys().getFirst(),
                         rejected.reason());
                 handleRejection(request, rejected, mayBeWritten);
             }
@@ -361,10 +364,11 @@ final class BatchSender {
         }
         settleRequest(request);
         Refusal refusal = Refusal.newBuilder()
-                .setLookupDelayMs(getLookupDelayMs(request))
+                .setLookupDelayMs(getLookupDelayMs())
                 .setConcernsContent(concernsContent)
                 .setControlKey(getLastAnsweredKey())
-                .setRefusedAtMs(environment.loop().monotonicMillis())
+                .setRejectedRequestCount(rejectedRequestHashes.size())
+                .setSharesRequest(request.members().size() > 1)
                 .build();
         for (Batch batch : request.members()) {
             countPayouts("abandoned_" + reason, batch.getPayoutCount());
@@ -373,44 +377,31 @@ final class BatchSender {
         }
     }
 
-    private long getLookupDelayMs(Request request) {
-        return environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS)
-                << request.history().soleRejectionCount();
+    private long getLookupDelayMs() {
+        return environment.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS);
     }
 
+    /** A rejection of the content leaves nothing uncertain and may not concern other payouts, so it opens no circuit. */
     private void handleRejection(Request request, SubmitResult.Rejected rejected, boolean mayBeWritten) {
-        boolean isSole =
-                rejected.mayConcernOnePayout() && request.admission().payoutCount() == 1 && !breaker.isRecovering();
-        int soleRejectionCount = isSole ? request.history().soleRejectionCount() + 1 : 0;
-        if (soleRejectionCount >= MAX_SOLE_REJECTIONS) {
-            LOG.error(
-                    "The provider keeps rejecting key={}, which is left uncertain for an operator: {}",
-                    request.members().getFirst().readKeys().getFirst(),
-                    rejected.reason());
-            completeBatches(request, List.of());
-            return;
+        if (rejected.mayConcernOnePayout() && mayBeWritten) {
+            if (rejectedRequestHashes.size() < MAX_COUNTED_REJECTIONS) {
+                rejectedRequestHashes.add(request.members().getFirst().bodies().hashCode());
+            }
+            lastRejectionAtMs = environment.loop().monotonicMillis();
+            lastRejectionReason = rejected.reason();
+            // Otherwise a rejected pay run would pass a recovering breaker one payout at a time.
+            if (breaker.isRecovering() && !request.members().getFirst().isIsolated()) {
+                breaker.recordAnswer(request.admission());
+            }
+        } else {
+            environment.loop().schedule(mayBeWritten ? getLookupDelayMs() : 0, () -> {
+                // While other requests are answered, the cause is in this request and not in the provider.
+                if (answerCount == request.answerCount()) {
+                    breaker.recordFailure(request.admission(), rejected.reason());
+                }
+            });
         }
-        // Small pulls would only slow the shard's other payouts until these are back in its outbox.
-        environment
-                .loop()
-                .schedule(
-                        mayBeWritten ? getLookupDelayMs(request) : 0,
-                        () -> isolateRejection(request, rejected, soleRejectionCount));
         refuseBatches(request, mayBeWritten, rejected.mayConcernOnePayout(), "rejected");
-    }
-
-    private void isolateRejection(Request request, SubmitResult.Rejected rejected, int soleRejectionCount) {
-        // While other requests are answered, the cause is in this request and not in the provider.
-        boolean wereOthersAnswered = answerCount > request.answerCount();
-        if (!wereOthersAnswered && request.history().equals(RejectedPayouts.History.NONE)) {
-            breaker.recordFailure(request.admission(), rejected.reason());
-        }
-        if (rejected.mayConcernOnePayout()) {
-            rejectedPayouts.addRequest(
-                    request.members(),
-                    new RejectedPayouts.History(soleRejectionCount, wereOthersAnswered),
-                    environment.loop().monotonicMillis());
-        }
     }
 
     private void settleRequest(Request request) {

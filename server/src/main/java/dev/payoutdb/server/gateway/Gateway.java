@@ -288,7 +288,7 @@ public final class Gateway {
                             handover.getBatchPosition(),
                             handover.getBodiesList(),
                             environment.loop().monotonicMillis(),
-                            handover.getDeferred()));
+                            handover.getIsolated()));
         } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
             // A late handover. The report frees its payouts without waiting for the primary's query.
             puller.reportUnsentBatch(handover.getPull());

@@ -100,10 +100,8 @@ final class ProviderChannel {
                 sender,
                 () -> Pull.newBuilder()
                         .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
-                        .setRecovering(sender.getBreaker().isRecovering())
                         .setSaturated(saturation.isSaturated())
                         .setControlKey(sender.getLastAnsweredKey())
-                        .setControlKeySentAtMs(sender.getLastAnsweredSentAtMs())
                         .setFalseRefusalVersion(falseRefusalVersion)
                         .build());
         sendRequests(nowMs);

@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
+import java.util.Optional;
 
 /** Tells operators why one gateway sends little or nothing to one provider. */
 final class ProviderConditions {
@@ -33,15 +34,13 @@ final class ProviderConditions {
 
     /** Adds the conditions. Those that stop payments get {@code stopSeverity}. */
     void reportConditions(Conditions.Sink sink, Severity stopSeverity) {
-        if (sender.getBreaker().isFailing()) {
-            sink.add(
-                    "bank_circuit_open",
-                    stopSeverity,
-                    SUBJECT,
-                    "Submissions of %s fail, so it sends only single payouts as probes. The last error: %s"
-                            .formatted(gatewayName, sender.getBreaker().getLastError()),
-                    "Ask the bank about the error. Sending resumes by itself.");
-        }
+        describeFailure()
+                .ifPresent(message -> sink.add(
+                        "bank_circuit_open",
+                        stopSeverity,
+                        SUBJECT,
+                        message,
+                        "Ask the bank about the error. Sending resumes by itself."));
         if (limiter.getThrottledDurationMs() >= REPORT_DELAY_MS) {
             sink.add(
                     "bank_throttling",
@@ -59,6 +58,16 @@ final class ProviderConditions {
                     "Check the bank, the network path to it, provider.url and the bank credential.");
         }
         reportSlowRequests(sink);
+    }
+
+    private Optional<String> describeFailure() {
+        return sender.getBreaker().isFailing()
+                ? Optional.of("Submissions of %s fail, so it sends only single payouts as probes. The last error: %s"
+                        .formatted(gatewayName, sender.getBreaker().getLastError()))
+                : sender.findPersistentRejection(nowMs)
+                        .map(reason ->
+                                "It rejects every submission of %s, so rejected payouts are sent again slowly. The last error: %s"
+                                        .formatted(gatewayName, reason));
     }
 
     void reportSlowRequests(Conditions.Sink sink) {

@@ -67,7 +67,7 @@ final class PullScheduler {
         int quietPullSize = Math.clamp((long) (payoutRate * QUIET_PULL_SECONDS / pullers.size()), 1, requestSize);
         for (int visited = 0; visited < pullers.size() && credit.getWaitMs() == 0; visited++) {
             ShardPuller puller = pullers.get(nextShard);
-            int maxPullSize = sender.getMaxPullSize(nextShard);
+            int maxPullSize = sender.getMaxPullSize();
             nextShard = (nextShard + 1) % pullers.size();
             if (maxPullSize > 0 && puller.getProviderId().equals(providerId) && puller.isPullDue(nowMs)) {
                 int prepaidCount = puller.isBusy() ? maxPullSize : 0;

@@ -469,6 +469,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .addAllOwedTotals(state.getOwedTotals())
                 .setOutboxPaused(header.getOutboxPaused())
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
+                .setDelayedPayoutCount(outbox.countDelayedPayouts())
                 .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
                 .setPauseAgeMs(context.stateMachine().getPauseAgeMs());
         findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);

@@ -4,10 +4,12 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchQuery;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Handover;
+import dev.payoutdb.core.proto.Isolation;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.server.node.outbox.RejectionPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** One shard's outbox: it serves pulls in order, and batches a payout again only after an attestation. */
@@ -33,6 +36,8 @@ final class ModelPrimary {
     private final Consumer<Runnable> transmit;
     private final Deque<HeldPull> heldPulls = new ArrayDeque<>();
     private final Map<Long, Long> highestSequences = new HashMap<>();
+    private final Map<String, Isolation> isolations = new HashMap<>();
+    private final RejectionPolicy rejections = new RejectionPolicy();
     private long epoch = 1;
     private long position;
 
@@ -81,6 +86,9 @@ final class ModelPrimary {
 
     private void receiveStatus(PullStatus status) {
         if (status.getState() == PullStatus.State.REFUSED) {
+            if (status.getRefusal().getConcernsContent()) {
+                isolateMembers(status);
+            }
             // The model's bank never refuses falsely, so the primary's lookup is omitted.
             fixture.loop.schedule(
                     status.getRefusal().getLookupDelayMs(),
@@ -91,10 +99,40 @@ final class ModelPrimary {
         }
 
         List<String> keys = status.getState() == PullStatus.State.WRITING ? null : openBatches.remove(status.getPull());
+        if (keys != null && status.getReceiptsCount() > 0) {
+            rejections.recordAcceptance();
+            if (isolations.containsKey(keys.getFirst())) {
+                rejections.recordAcceptedIsolatedBatch();
+            }
+        }
         if (keys != null && status.getState() == PullStatus.State.ABANDONED) {
             abandonedCount += keys.size();
             pendingKeys.addAll(keys);
         }
+    }
+
+    private void isolateMembers(PullStatus status) {
+        List<String> keys = openBatches.get(status.getPull());
+        if (keys == null) {
+            return;
+        }
+        Isolation previous = isolations.getOrDefault(keys.getFirst(), Isolation.getDefaultInstance());
+        Isolation next = rejections
+                .recordRejection(keys.size(), status.getRefusal(), previous, true)
+                .getIsolation();
+        keys.forEach(key -> isolations.put(key, next));
+        if (next.getSoleRejectionCount() >= RejectionPolicy.MAX_SOLE_REJECTIONS) {
+            openBatches.remove(status.getPull());
+        }
+    }
+
+    private boolean fitsBatch(List<String> keys, String key) {
+        Isolation isolation = isolations.get(key);
+        if (keys.isEmpty()) {
+            return isolation == null || rejections.isBatchDue(fixture.loop.monotonicMillis());
+        }
+        return Objects.equals(isolation, isolations.get(keys.getFirst()))
+                && (isolation == null || keys.size() < rejections.getMaxBatchSize(isolation));
     }
 
     private void servePulls() {
@@ -104,11 +142,16 @@ final class ModelPrimary {
             HeldPull held = heldPulls.removeFirst();
             Pull pull = held.pull();
             List<String> keys = new ArrayList<>();
-            while (!pendingKeys.isEmpty() && keys.size() < pull.getMaxPayouts()) {
+            while (!pendingKeys.isEmpty()
+                    && keys.size() < pull.getMaxPayouts()
+                    && fitsBatch(keys, pendingKeys.getFirst())) {
                 keys.add(pendingKeys.removeFirst());
             }
             if (!keys.isEmpty()) {
                 openBatches.put(pull.getPull(), keys);
+                if (isolations.containsKey(keys.getFirst())) {
+                    rejections.recordIsolatedBatch(fixture.loop.monotonicMillis(), 1);
+                }
             }
             long floorSequence = openBatches.keySet().stream()
                     .filter(id -> id.getGatewayIncarnation() == pull.getPull().getGatewayIncarnation())
@@ -121,6 +164,7 @@ final class ModelPrimary {
                             .setBatchPosition(++position)
                             .setHeldMs(fixture.loop.monotonicMillis() - held.receivedAtMs())
                             .setFloorSequence(floorSequence)
+                            .setIsolated(keys.stream().anyMatch(isolations::containsKey))
                             .setBacklog(!pendingKeys.isEmpty())
                             .addAllBodies(keys.stream()
                                     .map(GatewayFixture::createBody)

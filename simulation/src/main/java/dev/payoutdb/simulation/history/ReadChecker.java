@@ -235,6 +235,7 @@ public final class ReadChecker {
                 .clearBatchPosition()
                 .clearWithheldBody()
                 .clearRefusalCount()
+                .clearIsolation()
                 .clearResubmitted()
                 .build();
     }

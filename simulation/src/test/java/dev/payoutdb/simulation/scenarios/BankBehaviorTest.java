@@ -14,7 +14,6 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bank that refuses, rewrites and returns payouts. */
 class BankBehaviorTest extends Scenario {
@@ -83,7 +82,6 @@ class BankBehaviorTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Every probe comes from the oldest unsent payouts", withExceptions = AssertionError.class)
     void paysThePayoutsBehindRejectedOnesThatWereNeverSent() {
         start(2, new ClusterConfig().setBankLimits(5, 0));
         setBankConnected(false);
@@ -103,6 +101,22 @@ class BankBehaviorTest extends Scenario {
             bank.acceptAllPayouts();
             cluster.runFor(60_000);
         }
+    }
+
+    @Test
+    void keepsPayoutsPendingAcrossAFailoverWhileTheBankRejectsEveryRequest() {
+        start(2);
+        awaitState(writePayout(), PayoutState.PAID);
+        cluster.runFor(1_000);
+        bank.setFaults(BankFaults.createRefusals(0, 1, 0));
+        List<String> keys = writePayouts(10);
+        cluster.runFor(40_000);
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(80_000);
+
+        assertThat(keys).allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
+        bank.clearFaults();
+        awaitReceipts(keys);
     }
 
     @SeededTest

@@ -25,10 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal, and the stop on resends after a false one, outlive the gateway and the primary that saw them. */
 class RefusalTest extends Scenario {
+    private static final long LAG_BOUND_MS = Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue();
     private static final ReadResult EMPTY_LOOKUP = new ReadResult.Page(List.of(), "");
 
     /** The bank's log is not read again, so that only a lookup can reveal a false refusal. */
@@ -208,7 +208,19 @@ class RefusalTest extends Scenario {
         bank.overrideLookups(new ReadResult.Failed("HTTP status 500"));
 
         assertNotBatchedAgain(writeFalselyRefusedPayout(0), 700_000);
-        assertThat(countPath("outcome.closed")).isPositive();
+        cluster.runUntil("a lookup finds the receipt", 70_000, () -> countPath("outcome.closed") > 0);
+    }
+
+    @Test
+    void resendsARefusedPayoutAfterLookupsHaveFailedForAnyTime() {
+        start(1, createConfig().setShardCount(1));
+        bank.overrideLookups(new ReadResult.Failed("HTTP status 500"));
+        String key = writeThrottledPayout(0);
+        assertNotBatchedAgain(key, 700_000);
+
+        cluster.runFor(60_000);
+
+        awaitState(key, PayoutState.PAID);
     }
 
     /** The bank itself fails the test at a key's second arrival. */
@@ -238,15 +250,19 @@ class RefusalTest extends Scenario {
 
     @ParameterizedTest
     @CsvSource({"0, 32000", "1, 32000", "0, 1"})
-    void resendsOnceALaterRequestIsVisible(int laterShard, int maxInFlightPayouts) {
+    void paysOtherPayoutsWhileARefusedOneIsPending(int laterShard, int maxInFlightPayouts) {
         startWithDefaultLagBound(
                 new ClusterConfig().setShardCount(2).set(Setting.MAX_IN_FLIGHT_PAYOUTS, maxInFlightPayouts));
         String key = writeThrottledPayout(0);
         assertNotBatchedAgain(key, 20_000);
         assertThat(firstPrimary.listConditionCodes()).contains("refusal_unverified");
 
-        write(createSession(), clients.createRequest(laterShard, laterShard));
+        for (int index = 0; index < 5; index++) {
+            awaitState(write(createSession(), clients.createRequest(laterShard, laterShard)), PayoutState.PAID);
+        }
 
+        assertNotBatchedAgain(key, LAG_BOUND_MS - 40_000);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PENDING);
         awaitState(key, PayoutState.PAID);
     }
 
@@ -271,7 +287,10 @@ class RefusalTest extends Scenario {
         bank.rejectPayout(keys.getFirst());
         setBankConnected(true);
 
-        cluster.runUntil("the payout is left to an operator", 1_500_000, () -> bank.isRefusalFinal(keys.getFirst()));
+        cluster.runUntil(
+                "the payout is left to an operator",
+                5 * lagBoundMs + TIMEOUT_MS,
+                () -> bank.isRefusalFinal(keys.getFirst()));
         awaitReceipts(keys.subList(1, keys.size()));
     }
 
@@ -287,8 +306,11 @@ class RefusalTest extends Scenario {
         bank.rejectPayout(keys.remove(rejectedIndex));
         setBankConnected(true);
 
-        // Without not_processed_statuses the first refusal is unexpected, so no later request follows it.
-        cluster.runFor(declaresStatuses ? 0 : Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
+        cluster.runFor(LAG_BOUND_MS + TIMEOUT_MS);
+        assertThat(bank.getReceipts()).hasSizeGreaterThanOrEqualTo(150 - 32);
+        // The batch size must not depend on the memory of a primary.
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(LAG_BOUND_MS);
 
         awaitReceipts(keys);
         bank.acceptAllPayouts();
@@ -298,7 +320,7 @@ class RefusalTest extends Scenario {
     /** A request of one payout is the likeliest to overtake a large one that the bank processes despite its 429. */
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "1, true"})
-    void verifiesNoThrottledRequestByADeferredPayout(int shardCount, boolean failsOver) {
+    void verifiesNoThrottledRequestByALaterPayout(int shardCount, boolean failsOver) {
         startWithDefaultLagBound(new ClusterConfig().setShardCount(shardCount));
         declareNotProcessedStatus();
         setBankConnected(false);
@@ -317,25 +339,24 @@ class RefusalTest extends Scenario {
             setBankConnected(true);
         }
 
+        awaitState(writePayout(), PayoutState.PAID);
         cluster.runFor(TIMEOUT_MS);
 
-        assertThat(bank.getReceipts()).isNotEmpty().hasSizeLessThan(keys.size());
+        assertThat(keys).anyMatch(key -> bank.findReceipt(key) == null);
         cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
         awaitReceipts(keys);
     }
 
     @Test
-    @ExpectedToFail(value = "A later request's receipt verifies the refusal", withExceptions = AssertionError.class)
     void paysOnceIfALaterRequestOvertakesAFalselyThrottledOne() {
-        runSetUp(() -> overtakeFalseRefusal(429, new ClusterConfig()));
+        overtakeFalseRefusal(429, new ClusterConfig());
 
         assertTwoPayoutsArriveOnce();
     }
 
     @Test
-    @ExpectedToFail(value = "A later request's receipt verifies the refusal", withExceptions = AssertionError.class)
     void paysOnceIfALaterRequestOvertakesAFalselyRejectedOne() {
-        runSetUp(() -> overtakeFalseRefusal(422, new ClusterConfig()));
+        overtakeFalseRefusal(422, new ClusterConfig());
 
         assertTwoPayoutsArriveOnce();
     }

@@ -8,6 +8,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.StateHeader;
@@ -16,6 +17,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -310,24 +312,38 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the lost log and the gateways' memory had it", withExceptions = AssertionError.class)
-    void remembersAFalseRefusalThatFollowedTheBackup() {
-        runSetUp(() -> {
-            // The bank's log is not read again, so that the lookup reveals the false refusal.
-            start(SEED, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 120_000));
-            cluster.runFor(3_000);
-            ShardBackup backup = ShardBackup.create(westReplica);
-            bank.setFaults(BankFaults.createRefusals(0, 0, 1));
-            writePayout();
-            runUntil(
-                    "the false refusal is detected",
-                    () -> firstPrimary.listConditionCodes().contains("bank_processed_refused_request"));
-            cluster.getMachines(ProcessKind.GATEWAY).forEach(Machine::destroy);
-            restoreBackup(backup);
-            cluster.runFor(OBSERVATION_MS);
-        });
+    void paysAFalseRefusalOnceAfterARestoreHasLostAnEarlierOne() {
+        // The bank's log is not read again, so that only a lookup reveals a false refusal.
+        start(
+                SEED,
+                new ClusterConfig()
+                        .set(Setting.RECEIPT_LOG_INTERVAL_MS, 120_000)
+                        .set(Setting.RECEIPT_LAG_BOUND_MS, 10_000));
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        bank.setFaults(BankFaults.createRefusals(0, 0, 1));
+        writePayout();
+        awaitFalseRefusal();
+        bank.setFaults(BankFaults.NONE);
+        cluster.getMachines(ProcessKind.GATEWAY).forEach(Machine::destroy);
+        restoreBackup(backup);
+        cluster.runFor(OBSERVATION_MS);
 
-        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("bank_processed_refused_request");
+        bank.refuseAndHoldNextRequest(new SubmitResult.Throttled(0), 9_000);
+        String key = writePayout();
+        runUntil("the bank refuses a request", () -> countPath("bank.held-refusal") > 0);
+        cluster.runFor(1_000);
+        awaitState(writePayout(), PayoutState.PAID);
+
+        awaitFalseRefusal();
+        awaitState(key, PayoutState.PAID);
+        assertThat(bank.getReceipts()).hasSize(3);
+    }
+
+    private void awaitFalseRefusal() {
+        runUntil(
+                "the false refusal is detected",
+                () -> cluster.getPrimary(0).listConditionCodes().contains("bank_processed_refused_request"));
     }
 
     /** A run is deterministic, so each call ends with the same disks and memory, as a resumed snapshot does. */

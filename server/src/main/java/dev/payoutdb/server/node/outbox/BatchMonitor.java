@@ -155,7 +155,7 @@ public final class BatchMonitor {
                         .addPulls(batch.getBatch().getPull());
                 lateBatches.put(position, batch.getBatch());
             }
-            if (ageMs >= deadlineMs + OVERDUE_DELAY_MS) {
+            if (refusals.isRefused(position) ? refusals.isOverdue(position) : ageMs >= deadlineMs + OVERDUE_DELAY_MS) {
                 markOverdue(position);
             }
         });
@@ -220,7 +220,7 @@ public final class BatchMonitor {
                 markOverdue(position);
             }
         } else if (status.getState() == PullStatus.State.REFUSED) {
-            refusals.appendRefusal(position, status.getRefusal());
+            refusals.appendRefusal(position, batch, status.getRefusal());
         } else {
             BatchOutcome.Builder outcome = BatchOutcome.newBuilder()
                     .setBatchPosition(position)

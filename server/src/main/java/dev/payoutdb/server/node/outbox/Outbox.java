@@ -12,7 +12,6 @@ import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.StoredBatch;
-import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
@@ -22,9 +21,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -46,15 +43,11 @@ public final class Outbox implements StateListener {
     private final Pullers pullers;
     private final RefusalVerifier refusals;
 
-    /** The open batches of a deferred payout. Those of an earlier epoch precede every refusal that this primary observes. */
-    private final Set<Long> deferredPositions = new HashSet<>();
-
-    /** The position of the last batch, or of the log's end at the start. */
-    private long lastBatchPosition = Long.MAX_VALUE;
+    private final RejectionPolicy rejections = new RejectionPolicy();
 
     private boolean draining;
     private boolean started;
-    private int unappliedMultiPayoutBatchCount;
+    private boolean wasLastBatchIsolated;
     private final CoalescingTimer scanTimer;
 
     public Outbox(ShardContext context, Scope scope, CommitLog commitLog, Supplier<String> providerInForce) {
@@ -64,8 +57,8 @@ public final class Outbox implements StateListener {
         scanTimer = new CoalescingTimer(scope::schedule);
         this.commitLog = commitLog;
         state = context.getState();
-        pullers = new Pullers(context);
-        refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit);
+        pullers = new Pullers(context, this::recordAcceptance);
+        refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections);
         queue = new SendQueue(state, new RetainedRows(context.environment().loop(), scope, state));
     }
 
@@ -84,7 +77,6 @@ public final class Outbox implements StateListener {
 
     public void start() {
         started = true;
-        lastBatchPosition = commitLog.getEndPosition();
         context.listen(scope, queue);
         context.listen(scope, this);
         scope.onClose(context.environment().conditions().addSource(refusals::reportConditions)::cancel);
@@ -126,7 +118,26 @@ public final class Outbox implements StateListener {
 
     @Override
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
-        refusals.observeClosedBatch(batch, outcome, deferredPositions.remove(outcome.getBatchPosition()));
+        if (outcome.getReceiptsCount() > 0) {
+            recordAcceptance();
+            if (isIsolated(batch.getIdempotencyKeysList())) {
+                rejections.recordAcceptedIsolatedBatch();
+            }
+        }
+    }
+
+    private void recordAcceptance() {
+        refusals.recordAcceptance();
+        rejections.recordAcceptance();
+    }
+
+    private boolean isIsolated(List<String> members) {
+        return !members.isEmpty() && state.getPayoutView(members.getFirst()).hasIsolation();
+    }
+
+    /** Counts the refused payouts whose wait for the lag bound is no stall. */
+    public int countDelayedPayouts() {
+        return refusals.countDelayedPayouts();
     }
 
     /** Lets batches share the commit of the sign-off, which the log has just before them, and that of {@code heldPayouts}. */
@@ -143,7 +154,7 @@ public final class Outbox implements StateListener {
     }
 
     private void appendBatches() {
-        if (queue.isEmpty() || draining || !commitLog.acceptsBatches()) {
+        if (!hasDuePayouts() || draining || !commitLog.acceptsBatches()) {
             return;
         }
         // A new provider may have receipts of an earlier system.
@@ -153,45 +164,43 @@ public final class Outbox implements StateListener {
         Puller puller = pullers.findNextSender(providerInForce.get());
         boolean isFull = refusals.isFull();
         while (puller != null
-                && !queue.isEmpty()
+                && hasDuePayouts()
                 && (!isFull || refusals.takeProbePermit())
                 && sizeLimit.takePermit(context.getMonotonicMs())) {
             Pull pull = puller.held.getFirst().request().getPull();
-            int limit = isFull ? 1 : Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts());
-            // The last payout of a burst follows the others, because only a later request verifies a refusal promptly.
-            boolean defersLastPayout = !pull.getRecovering() && refusals.expectsRefusals();
-            List<String> keys = pull.getRecovering()
-                    ? queue.reserveLeastRefused(limit)
-                    : queue.reserve(defersLastPayout ? limit + 1 : limit);
+            List<String> keys =
+                    reserveBatch(isFull ? 1 : Math.clamp(pull.getMaxPayouts(), 1, sizeLimit.getMaxPayouts()));
             if (keys.isEmpty()) {
                 continueScanLater();
                 return;
             }
-            boolean isDeferred = keys.size() == 1 && refusals.expectsRefusals() && precedesLastBatch(keys.getFirst());
-            if (defersLastPayout && (keys.size() > 1 || hasUnansweredBatch())) {
-                queue.cancelReservation(keys.removeLast());
-                if (keys.isEmpty()) {
-                    return;
-                }
-            }
-            commitBatch(puller, puller.held.removeFirst(), keys, isDeferred);
+            commitBatch(puller, puller.held.removeFirst(), keys);
             puller = pullers.findNextSender(providerInForce.get());
         }
     }
 
-    /** Returns whether an earlier batch could have had the payout of {@code key}. */
-    private boolean precedesLastBatch(String key) {
-        StoredPayoutOrBuilder payout = state.findPayoutView(key);
-        return payout != null && payout.getCommitPosition() < lastBatchPosition;
+    private boolean hasDuePayouts() {
+        return !queue.isEmpty() || isIsolatedBatchDue();
     }
 
-    /** Returns whether the bank may still refuse a batch of several payouts. An overdue batch delays nothing. */
-    private boolean hasUnansweredBatch() {
-        return unappliedMultiPayoutBatchCount > 0
-                || state.getOpenBatches().entrySet().stream()
-                        .anyMatch(open -> open.getValue().getBatch().getIdempotencyKeysCount() > 1
-                                && !open.getValue().getOverdue()
-                                && !refusals.isVerifying(open.getKey()));
+    private boolean isIsolatedBatchDue() {
+        return queue.hasIsolatedPayouts() && rejections.isBatchDue(context.getMonotonicMs());
+    }
+
+    /** Isolated batches and others take turns, so that neither kind starves. */
+    private List<String> reserveBatch(int limit) {
+        List<String> keys = wasLastBatchIsolated ? queue.reserve(limit) : List.of();
+        if (keys.isEmpty() && isIsolatedBatchDue()) {
+            keys = queue.reserveIsolated(limit, rejections::getMaxBatchSize);
+            if (!keys.isEmpty()) {
+                wasLastBatchIsolated = true;
+                rejections.recordIsolatedBatch(
+                        context.getMonotonicMs(), context.getTopology().getShardCount());
+                return keys;
+            }
+        }
+        wasLastBatchIsolated = false;
+        return keys.isEmpty() ? queue.reserve(limit) : keys;
     }
 
     /** Goes on with a backlog that has a long run of payouts that cannot be sent. */
@@ -201,7 +210,7 @@ public final class Outbox implements StateListener {
         }
     }
 
-    private void commitBatch(Puller puller, HeldPull held, List<String> keys, boolean isDeferred) {
+    private void commitBatch(Puller puller, HeldPull held, List<String> keys) {
         Envelope request = held.request();
         PullId pull = request.getPull().getPull();
         puller.unappliedSequences.add(pull.getSequence());
@@ -213,20 +222,11 @@ public final class Outbox implements StateListener {
                         .addAllRecorders(request.getPull().getRecordersList())
                         .setSendDeadlineMs(request.getPull().getSendDeadlineMs())
                         .addAllIdempotencyKeys(keys)));
-        lastBatchPosition = position;
-        if (isDeferred) {
-            deferredPositions.add(position);
-        }
-        unappliedMultiPayoutBatchCount += keys.size() > 1 ? 1 : 0;
         commitLog.awaitApplied(position, () -> {
-            unappliedMultiPayoutBatchCount -= keys.size() > 1 ? 1 : 0;
             puller.unappliedSequences.remove(pull.getSequence());
             StoredBatch batch = state.getOpenBatches().get(position);
             List<String> members = batch == null ? List.of() : batch.getBatch().getIdempotencyKeysList();
             queue.release(keys, members.size());
-            if (batch == null) {
-                deferredPositions.remove(position);
-            }
             handOver(puller, held, position, members);
         });
     }
@@ -236,7 +236,7 @@ public final class Outbox implements StateListener {
         Handover.Builder handover = Handover.newBuilder()
                 .setPull(request.getPull().getPull())
                 .setBatchPosition(batchPosition)
-                .setDeferred(deferredPositions.contains(batchPosition))
+                .setIsolated(isIsolated(members))
                 .setHeldMs(context.getMonotonicMs() - held.receivedAtMs())
                 .setFloorSequence(computeFloor(puller, true))
                 .setReportedFloorSequence(Pullers.isProbe(request.getPull()) ? computeFloor(puller, false) : 0)
@@ -249,7 +249,9 @@ public final class Outbox implements StateListener {
             handover.addBodies(body);
             bodyBytes += body.size();
         }
-        handover.setBacklog(handover.getBacklog() || bodyBytes >= SendQueue.MAX_BATCH_BYTES);
+        handover.setBacklog(handover.getBacklog()
+                || bodyBytes >= SendQueue.MAX_BATCH_BYTES
+                || (handover.getIsolated() && hasDuePayouts()));
         context.send(puller.gateway, Protos.createReply(request).setHandover(handover));
     }
 

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.outbox;
 
-import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -9,7 +8,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +20,7 @@ final class Pullers {
     private static final long SENDING_MS = 2_000;
 
     private final ShardContext context;
+    private final Runnable onAcceptance;
 
     /** By incarnation. Old ones stay, so that a delayed duplicate of a pull is never used again. */
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
@@ -34,7 +33,9 @@ final class Pullers {
     /** The pullers that had precedence at the last pull, in its order. */
     private List<Puller> ranked = List.of();
 
-    Pullers(ShardContext context) {
+    /** {@code onAcceptance} runs when a pull shows that the provider has accepted a further request, of any shard. */
+    Pullers(ShardContext context, Runnable onAcceptance) {
+        this.onAcceptance = onAcceptance;
         this.context = context;
     }
 
@@ -55,6 +56,9 @@ final class Pullers {
             puller.held.clear();
         }
         if (!pull.getControlKey().isEmpty() && !pull.getControlKey().equals(puller.controlKey)) {
+            if (puller.getHighestSequence() > 0) {
+                onAcceptance.run();
+            }
             puller.controlKey = pull.getControlKey();
             puller.controlKeyChangedAtMs = context.getMonotonicMs();
         }
@@ -154,13 +158,6 @@ final class Pullers {
                 .filter(puller -> puller.newest.getProvider().equals(provider))
                 .map(puller -> puller.newest.getControlKey())
                 .toList();
-    }
-
-    /** Returns the newest pull of the gateway incarnation of {@code batch}, if it is for the same provider. */
-    Optional<Pull> findNewestPull(OutboxBatch batch) {
-        return Optional.ofNullable(pullers.get(batch.getPull().getGatewayIncarnation()))
-                .map(puller -> puller.newest)
-                .filter(pull -> pull.getProvider().equals(batch.getProvider()));
     }
 
     private Stream<Puller> streamPulling() {

@@ -8,12 +8,14 @@ import dev.payoutdb.core.proto.BatchQuery;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.Refusal;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
@@ -32,6 +34,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -41,8 +44,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Returns the payouts of a refused batch to the outbox once a lookup finds no receipt for them, because a provider or its
- * proxy may refuse a request that it has processed. {@link RefusalVisibility} decides which lookup is late enough. The refusal is committed first, so any later primary and gateway can
- * verify it.
+ * proxy may refuse a request that it has processed. Only a lookup after the lag bound counts, because later
+ * requests can overtake the refused one. The refusal is committed first, so any later primary and gateway can verify it.
  *
  * <p>A lookup that finds a receipt stops all such resends. That is committed too, and the gateways pass it on to the other
  * shards. See journal/refused-requests.md.
@@ -58,14 +61,20 @@ final class RefusalVerifier {
     private static final long MIN_RETRY_DELAY_MS = 250;
     private static final long MAX_RETRY_DELAY_MS = 8_000;
 
-    /** With the delays above, lookups are tried for about ten minutes in which some gateway can reach the provider. */
+    /** With the delays above, this is about ten minutes in which some gateway can reach the provider. */
     private static final int MAX_FAILED_ROUNDS = 80;
+
+    /** The delay between further rounds. */
+    private static final long SLOW_RETRY_DELAY_MS = 60_000;
 
     private static final long PROBE_INTERVAL_MS = 1_000;
     private static final long MIN_REPORTED_WAIT_MS = 5_000;
 
-    /** Further refusals are expected for this long after the last one was verified. */
-    private static final long REFUSAL_EXPECTATION_MS = 60_000;
+    /** A refused batch becomes uncertain if it is still unverified this long, or a fifth of its wait, after that wait. */
+    private static final long MIN_OVERDUE_DELAY_MS = 3_000;
+
+    /** A provider that accepts nothing during this many successive waits has stalled the payments. */
+    private static final int MAX_WAITS_WITHOUT_ACCEPTANCE = 3;
 
     /** The verification of one batch. */
     private static final class Check {
@@ -76,31 +85,36 @@ final class RefusalVerifier {
         /** Keys that have receipts. They are fixed at the first round, or a constant lag would fail every round. */
         final Set<String> controlKeys = new TreeSet<>();
 
-        final RefusalVisibility visibility;
+        /** When this primary first saw the refusal committed. */
+        final long observedAtMs;
 
-        /** A batch after this position was written after the refusal. */
-        final long observedPosition;
+        final long lookupDelayMs;
+
+        /** That of the last complete lookup, and before it that of the settings. */
+        long lagBoundMs;
 
         long dueAtMs;
         int failedRoundCount;
         boolean hasStarted;
         boolean closed;
 
-        Check(long position, StoredBatch stored, RefusalVisibility visibility, long observedPosition, long dueAtMs) {
+        Check(long position, StoredBatch stored, long observedAtMs, long lookupDelayMs, long lagBoundMs) {
             this.position = position;
             this.stored = stored;
-            this.visibility = visibility;
-            this.observedPosition = observedPosition;
-            this.dueAtMs = dueAtMs;
+            this.observedAtMs = observedAtMs;
+            this.lookupDelayMs = lookupDelayMs;
+            this.lagBoundMs = lagBoundMs;
+            // The first lookup does not wait for the lag bound, because the provider may state a lower one.
+            dueAtMs = observedAtMs + lookupDelayMs;
         }
 
-        /** After a complete lookup, a further one is useful only to see the later key, or once the wait has passed. */
-        boolean isDue(long nowMs) {
-            return !closed && nowMs >= dueAtMs && (visibility.isLaterKeyUnconfirmed() || !isWaiting(nowMs));
+        long getWaitMs() {
+            return Math.max(lookupDelayMs, lagBoundMs);
         }
 
-        boolean isWaiting(long nowMs) {
-            return visibility.getVisibleAtMs() != Long.MAX_VALUE && nowMs < visibility.getVisibleAtMs();
+        /** Returns the earliest start of a lookup whose missing receipts verify the refusal. */
+        long getVisibleAtMs() {
+            return observedAtMs + getWaitMs();
         }
     }
 
@@ -110,26 +124,40 @@ final class RefusalVerifier {
     private final ShardState state;
     private final Pullers pullers;
     private final BatchSizeLimit sizeLimit;
+    private final RejectionPolicy rejections;
     private final AdaptiveTimeout lookupTimeout = new AdaptiveTimeout(LOOKUP_TIMEOUT_MS);
 
     /** By batch position. */
-    private final Map<Long, Check> checks = new TreeMap<>();
+    private final NavigableMap<Long, Check> checks = new TreeMap<>();
 
     /** The open batches whose refusal this epoch has appended. */
     private final Set<Long> appendedPositions = new HashSet<>();
 
     private long appendedFalseRefusalVersion;
     private long nextProbeAtMs = Long.MIN_VALUE;
-    private long expectsRefusalsUntilMs = Long.MIN_VALUE;
+
+    /** The log's end when this primary last learned that the provider had accepted a request, or 0. */
+    private long acceptancePosition;
+
+    /** When this primary saw the first refusal after {@link #acceptancePosition}, or {@code Long.MAX_VALUE}. */
+    private long refusedSinceMs = Long.MAX_VALUE;
+
     private int failedLookupCount;
     private boolean roundRunning;
 
-    RefusalVerifier(ShardContext context, Scope scope, CommitLog commitLog, Pullers pullers, BatchSizeLimit sizeLimit) {
+    RefusalVerifier(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            Pullers pullers,
+            BatchSizeLimit sizeLimit,
+            RejectionPolicy rejections) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
         this.pullers = pullers;
         this.sizeLimit = sizeLimit;
+        this.rejections = rejections;
         state = context.getState();
     }
 
@@ -141,28 +169,65 @@ final class RefusalVerifier {
                         .hasRefusal();
     }
 
-    /** Returns whether the receipt of a batch that is appended now counts as later than the refusal at {@code position}. */
-    boolean isVerifying(long position) {
-        return checks.containsKey(position);
+    /** Returns whether the verification of the refused batch at {@code position} is late. */
+    boolean isOverdue(long position) {
+        Check check = checks.get(position);
+        return check != null
+                && !check.closed
+                && context.getMonotonicMs()
+                        >= check.getVisibleAtMs() + Math.max(MIN_OVERDUE_DELAY_MS, check.getWaitMs() / 5);
     }
 
-    /** Returns whether the provider has {@code not_processed_statuses}, or has rejected the content of a batch recently. */
-    boolean expectsRefusals() {
-        return context.getMonotonicMs() < expectsRefusalsUntilMs
-                || !context.getTopology().getProvider().notProcessedStatuses().isEmpty();
+    void recordAcceptance() {
+        acceptancePosition = commitLog.getEndPosition();
+        refusedSinceMs = Long.MAX_VALUE;
     }
 
-    void appendRefusal(long position, Refusal refusal) {
+    void appendRefusal(long position, OutboxBatch batch, Refusal reported) {
         appendedPositions.add(position);
-        appendOutcome(BatchOutcome.newBuilder()
-                .setBatchPosition(position)
-                .setDisposition(Disposition.REFUSED)
-                .setRefusal(refusal));
+        Refusal refusal = reported.getConcernsContent() ? recordRejection(batch, reported) : reported;
+        BatchOutcome.Builder outcome = BatchOutcome.newBuilder().setBatchPosition(position);
+        if (refusal.getIsolation().getSoleRejectionCount() >= RejectionPolicy.MAX_SOLE_REJECTIONS) {
+            LOG.error(
+                    "The provider keeps rejecting key={}, which is left uncertain for an operator. The log of {} has the error.",
+                    batch.getIdempotencyKeys(0),
+                    batch.getGateway());
+            appendOutcome(outcome.setDisposition(Disposition.CLOSED));
+        } else {
+            appendOutcome(outcome.setDisposition(Disposition.REFUSED).setRefusal(refusal));
+        }
     }
 
-    /** Returns whether so many payouts await their lookup that no further batch may be formed. */
+    private Refusal recordRejection(OutboxBatch batch, Refusal refusal) {
+        StoredPayoutOrBuilder first = state.getPayoutView(batch.getIdempotencyKeys(0));
+        if (!first.hasIsolation()) {
+            // Otherwise a rejected pay run would pass a reduced limit one payout at a time.
+            sizeLimit.recordRequest(true);
+        }
+        return rejections.recordRejection(
+                batch.getIdempotencyKeysCount(),
+                refusal,
+                first.getIsolation(),
+                acceptancePosition > first.getCommitPosition());
+    }
+
+    /**
+     * Returns whether the provider has refused so many payouts since it last accepted one that only probes may be formed.
+     * Earlier refusals do not count, or throttling would stop all payouts for the lag bound.
+     */
     boolean isFull() {
-        return !checks.isEmpty() && countPayouts(checks.values()) >= context.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
+        return !checks.isEmpty()
+                && countPayouts(checks.tailMap(acceptancePosition, false).values())
+                        >= context.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
+    }
+
+    int countDelayedPayouts() {
+        long nowMs = context.getMonotonicMs();
+        return countPayouts(checks.values().stream()
+                .filter(check -> !check.stored.getOverdue()
+                        && !isOverdue(check.position)
+                        && nowMs - MAX_WAITS_WITHOUT_ACCEPTANCE * check.getWaitMs() < refusedSinceMs)
+                .toList());
     }
 
     private static int countPayouts(Collection<Check> checks) {
@@ -171,31 +236,12 @@ final class RefusalVerifier {
                 .sum();
     }
 
-    /** Returns whether a batch of one payout may be formed although {@link #isFull}. Its receipt can end the wait. */
+    /** Returns whether a batch of one payout may be formed although {@link #isFull}. Its receipt ends that state. */
     boolean takeProbePermit() {
         long nowMs = context.getMonotonicMs();
-        boolean isPermitted = nowMs >= nextProbeAtMs
-                && checks.keySet().containsAll(state.getOpenBatches().keySet())
-                && checks.values().stream()
-                        .anyMatch(check -> check.isWaiting(nowMs)
-                                && check.visibility.getLaterKey().isEmpty());
+        boolean isPermitted = nowMs >= nextProbeAtMs;
         nextProbeAtMs = isPermitted ? nowMs + PROBE_INTERVAL_MS : nextProbeAtMs;
         return isPermitted;
-    }
-
-    /**
-     * A deferred payout easily overtakes a large request that a throttling proxy gave up on. So it verifies only the bank's
-     * own rejection of a request's content. See journal/bugs/deferred-payout-verifies-false-429.md.
-     */
-    void observeClosedBatch(OutboxBatch batch, BatchOutcome outcome, boolean isDeferred) {
-        for (Check check : checks.values()) {
-            if (outcome.getReceiptsCount() > 0
-                    && outcome.getBatchPosition() > check.observedPosition
-                    && (!isDeferred || check.stored.getRefusal().getConcernsContent())
-                    && batch.getProvider().equals(check.stored.getBatch().getProvider())) {
-                check.visibility.offerLaterKey(outcome.getReceipts(0).getIdempotencyKey());
-            }
-        }
     }
 
     /** Commits the {@code false_refusal_version} of {@code gateway} if it is higher, and sends this shard's if it is lower. */
@@ -246,20 +292,20 @@ final class RefusalVerifier {
         }
         long nowMs = context.getMonotonicMs();
         List<Check> waiting = checks.values().stream()
-                .filter(check -> !check.closed && check.isWaiting(nowMs))
+                .filter(check -> !check.closed && nowMs < check.getVisibleAtMs())
                 .toList();
         long remainingMs = waiting.stream()
-                .mapToLong(check -> check.visibility.getVisibleAtMs() - nowMs)
+                .mapToLong(check -> check.getVisibleAtMs() - nowMs)
                 .max()
                 .orElse(0);
         if (remainingMs >= MIN_REPORTED_WAIT_MS) {
             sink.add(
                     "refusal_unverified",
-                    Severity.WARNING,
+                    Severity.INFO,
                     "shard " + context.shard(),
-                    "The bank refused %d payouts, and may show their receipts late. They are uncertain for up to %d s more."
+                    "The bank refused %d payouts, and may show their receipts late. They wait for up to %d s more."
                             .formatted(countPayouts(waiting), Math.ceilDiv(remainingMs, 1_000)),
-                    "Wait, and do not resolve them. They are sent again by themselves, and sooner if the bank accepts a later payout. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
+                    "Wait, and do not resolve them. They are sent again by themselves. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
         }
     }
 
@@ -277,26 +323,18 @@ final class RefusalVerifier {
                         new Check(
                                 position,
                                 stored,
-                                new RefusalVisibility(
-                                        stored.getRefusal(),
-                                        nowMs,
-                                        context.getSetting(Setting.REFUSAL_LOOKUP_DELAY_MS)),
-                                commitLog.getEndPosition(),
-                                areRefusalsTrusted() ? nowMs + delayMs : nowMs));
+                                nowMs,
+                                delayMs,
+                                ReceiptLag.getBoundMs(context, ReceiptPage.getDefaultInstance())));
+                refusedSinceMs = Math.min(refusedSinceMs, nowMs);
             }
         });
-        if (checks.values().stream().anyMatch(check -> check.stored.getRefusal().getConcernsContent())) {
-            expectsRefusalsUntilMs = nowMs + REFUSAL_EXPECTATION_MS;
-        }
         if (roundRunning || !state.getLedgers().isHistoryComplete()) {
             return;
         }
         Map<String, List<Check>> dueChecksByProvider = new TreeMap<>();
         for (Check check : checks.values()) {
-            pullers.findNewestPull(check.stored.getBatch())
-                    .ifPresent(pull ->
-                            check.visibility.offerGatewayKey(pull.getControlKey(), pull.getControlKeySentAtMs()));
-            if (areRefusalsTrusted() ? !check.isDue(nowMs) : check.closed) {
+            if (check.closed || (areRefusalsTrusted() && nowMs < check.dueAtMs)) {
                 continue;
             }
             if (!areRefusalsTrusted() || precedesUnknownRange(check)) {
@@ -365,9 +403,6 @@ final class RefusalVerifier {
                 }
                 members.add(check);
                 controlKeys.addAll(check.controlKeys);
-                if (!check.visibility.getLaterKey().isEmpty()) {
-                    controlKeys.add(check.visibility.getLaterKey());
-                }
                 memberKeys.addAll(check.stored.getBatch().getIdempotencyKeysList());
             }
             sendLookup(Iterators.partition(Sets.union(controlKeys, memberKeys).iterator(), MAX_LOOKUP_KEYS));
@@ -416,7 +451,7 @@ final class RefusalVerifier {
                 if (!areRefusalsTrusted()) {
                     closeBatch(check);
                 } else if (page.getFailed()) {
-                    retryCheck(check);
+                    retryCheck(check, false);
                 } else {
                     evaluateLookup(check, ReceiptLag.getBoundMs(context, page));
                 }
@@ -424,16 +459,13 @@ final class RefusalVerifier {
         }
 
         private void evaluateLookup(Check check, long boundMs) {
-            long nowMs = context.getMonotonicMs();
-            check.visibility.recordLookup(foundKeys, boundMs, nowMs);
-            String laterKey = check.visibility.getLaterKey();
-            if (startedAtMs < check.visibility.getVisibleAtMs()) {
-                check.dueAtMs = Math.min(nowMs + check.backoff.increaseDelayMs(), check.visibility.getVisibleAtMs());
-            } else if (foundKeys.containsAll(check.controlKeys)
-                    || (!laterKey.isEmpty() && foundKeys.contains(laterKey))) {
+            check.lagBoundMs = boundMs;
+            if (startedAtMs < check.getVisibleAtMs()) {
+                check.dueAtMs = check.getVisibleAtMs();
+            } else if (foundKeys.containsAll(check.controlKeys)) {
                 closeBatch(check);
             } else {
-                retryCheck(check);
+                retryCheck(check, true);
             }
         }
 
@@ -449,9 +481,15 @@ final class RefusalVerifier {
             }
         }
 
-        private void retryCheck(Check check) {
+        /** Unanswered lookups end only when an operator has resolved the members, because throttling can last for any time. */
+        private void retryCheck(Check check, boolean wasAnswered) {
             if (++check.failedRoundCount < MAX_FAILED_ROUNDS) {
                 check.dueAtMs = context.getMonotonicMs() + check.backoff.increaseDelayMs();
+            } else if (!wasAnswered
+                    && check.stored.getBatch().getIdempotencyKeysList().stream()
+                            .map(key -> state.getPayoutView(key).getState())
+                            .anyMatch(member -> member == PayoutState.PENDING || member == PayoutState.UNCERTAIN)) {
+                check.dueAtMs = context.getMonotonicMs() + SLOW_RETRY_DELAY_MS;
             } else {
                 LOG.warn(
                         "No lookup has verified the refusal of the batch at position={}, so its payouts stay uncertain",

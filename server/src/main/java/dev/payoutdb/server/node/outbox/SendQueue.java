@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.outbox;
 
 import com.google.common.collect.Iterables;
+import dev.payoutdb.core.proto.Isolation;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.state.IndexEntry;
@@ -12,16 +13,18 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Chooses the members of the next batch. New payouts wait in memory, and everything else is read from the pending
- * index, so that a backlog needs no memory and does not delay new payouts.
+ * index, so that a backlog needs no memory and does not delay new payouts. The payouts of rejected requests have their
+ * own queue and their own batches.
  */
 final class SendQueue implements StateListener {
     private static final int MAX_FRESH_ENTRIES = 50_000;
     private static final int MAX_SCANNED_ENTRIES = 5_000;
-    private static final int REFUSAL_SCAN_LIMIT = 100;
     static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long NO_BACKLOG = Long.MAX_VALUE;
     private static final int READ_AHEAD_BATCHES = 2;
@@ -30,6 +33,7 @@ final class SendQueue implements StateListener {
     private final RetainedRows rows;
     private final Deque<IndexEntry> fresh = new ArrayDeque<>();
 
+    private final IsolationQueue isolated = new IsolationQueue();
     private final Deque<UnappliedPayout> unapplied = new ArrayDeque<>();
 
     /** The members of batches that are appended and not yet applied. */
@@ -54,6 +58,10 @@ final class SendQueue implements StateListener {
     @Override
     public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
         if (!PayoutRules.isSendable(payout)) {
+            return;
+        }
+        if (payout.hasIsolation()) {
+            isolated.addPayout(payout);
             return;
         }
         if (payout.getCommitPosition() != position) {
@@ -82,6 +90,11 @@ final class SendQueue implements StateListener {
         unapplied.clear();
     }
 
+    boolean hasIsolatedPayouts() {
+        return !isolated.isEmpty();
+    }
+
+    /** Returns whether {@link #reserve} has nothing to examine. */
     boolean isEmpty() {
         return unapplied.isEmpty() && fresh.isEmpty() && !hasBacklog();
     }
@@ -105,43 +118,21 @@ final class SendQueue implements StateListener {
         return keys;
     }
 
-    /**
-     * Reserves up to {@code limit} of the payouts that were refused least often. A recovering circuit breaker opens again at one
-     * rejection, so payouts that the bank never accepts would stop all those behind them.
-     */
-    List<String> reserveLeastRefused(int limit) {
-        List<String> leastRefused = new ArrayList<>();
-        int minRefusalCount = Integer.MAX_VALUE;
-        boolean hasSeenRefusal = false;
-        List<IndexEntry> entries = state.scanPending(0, limit);
-        for (int scannedCount = 0; !entries.isEmpty() && scannedCount < MAX_SCANNED_ENTRIES; ) {
-            for (IndexEntry entry : entries) {
-                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
-                if (!PayoutRules.isSendable(payout) || reservedKeys.contains(entry.idempotencyKey())) {
-                    continue;
-                }
-                hasSeenRefusal |= payout.getRefusalCount() > 0;
-                if (payout.getRefusalCount() < minRefusalCount) {
-                    minRefusalCount = payout.getRefusalCount();
-                    leastRefused.clear();
-                }
-                if (payout.getRefusalCount() == minRefusalCount && leastRefused.size() < limit) {
-                    leastRefused.add(entry.idempotencyKey());
-                }
-            }
-            scannedCount += entries.size();
-            entries = minRefusalCount == 0 && leastRefused.size() == limit
-                    ? List.of()
-                    : state.scanPending(entries.getLast().position(), Math.max(limit, REFUSAL_SCAN_LIMIT));
-        }
-        if (!hasSeenRefusal) {
-            return reserve(limit);
-        }
+    /** Reserves up to {@code limit} payouts of rejected requests, and no more than {@code getMaxBatchSize} gives for any of them. */
+    List<String> reserveIsolated(int limit, ToIntFunction<Isolation> getMaxBatchSize) {
+        isolated.takeRescanPosition().ifPresent(this::addToBacklog);
         List<String> keys = new ArrayList<>();
         batchBytes = 0;
-        reserveFresh(keys, minRefusalCount == 0 ? 0 : limit, MAX_BATCH_BYTES);
-        for (int index = 0; index < leastRefused.size() && keys.size() < limit && !isBatchFull(); index++) {
-            reserveIfSendable(keys, leastRefused.get(index));
+        int maxSize = limit;
+        NavigableSet<IsolationQueue.Entry> candidates = isolated.selectCandidates();
+        for (int count = 0; count < MAX_SCANNED_ENTRIES && !candidates.isEmpty() && !isBatchFull(); count++) {
+            StoredPayoutOrBuilder payout =
+                    state.getPayoutView(candidates.first().idempotencyKey());
+            maxSize = Math.min(maxSize, getMaxBatchSize.applyAsInt(payout.getIsolation()));
+            if (keys.size() >= maxSize) {
+                break;
+            }
+            reservePayout(keys, candidates.removeFirst().idempotencyKey(), payout);
         }
         return keys;
     }
@@ -198,18 +189,17 @@ final class SendQueue implements StateListener {
 
     private void reserveIfSendable(List<String> keys, String key) {
         StoredPayoutOrBuilder payout = state.getPayoutView(key);
-        if (PayoutRules.isSendable(payout) && reservedKeys.add(key)) {
-            batchBytes += payout.getBody().size();
-            keys.add(key);
+        if (payout.hasIsolation() && PayoutRules.isSendable(payout)) {
+            isolated.addPayout(payout);
+        } else {
+            reservePayout(keys, key, payout);
         }
     }
 
-    /** Makes the reserved {@code key} the next payout. One that is not applied yet joins the queue when it is. */
-    void cancelReservation(String key) {
-        reservedKeys.remove(key);
-        StoredPayoutOrBuilder payout = state.findPayoutView(key);
-        if (payout != null) {
-            fresh.addFirst(new IndexEntry(payout.getCommitPosition(), key));
+    private void reservePayout(List<String> keys, String key, StoredPayoutOrBuilder payout) {
+        if (PayoutRules.isSendable(payout) && reservedKeys.add(key)) {
+            batchBytes += payout.getBody().size();
+            keys.add(key);
         }
     }
 

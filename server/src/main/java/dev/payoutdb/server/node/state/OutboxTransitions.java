@@ -91,8 +91,12 @@ final class OutboxTransitions {
         StoredBatch batch = state.openBatches.get(batchPosition);
         if (batch != null && batch.hasRefusal() && state.usesRulesOfVersion4()) {
             for (String key : batch.getBatch().getIdempotencyKeysList()) {
-                updater.updateWithoutVersion(
-                        state.getPayoutView(key), stamp, row -> row.setRefusalCount(row.getRefusalCount() + 1));
+                updater.updateWithoutVersion(state.getPayoutView(key), stamp, row -> {
+                    row.setRefusalCount(row.getRefusalCount() + 1);
+                    if (batch.getRefusal().hasIsolation()) {
+                        row.setIsolation(batch.getRefusal().getIsolation());
+                    }
+                });
             }
         }
     }

@@ -39,9 +39,11 @@ final class PaymentProgress {
         boolean waiting = status.getState() == NodeStatus.ShardState.SERVING
                 && !status.getOutboxPaused()
                 && status.getOwedTotalsList().stream()
-                        .anyMatch(total -> total.getCount() > 0
-                                && total.getState() == PayoutState.PENDING
-                                && total.getGapStatus() != GapStatus.UNRESOLVED);
+                                .filter(total -> total.getState() == PayoutState.PENDING
+                                        && total.getGapStatus() != GapStatus.UNRESOLVED)
+                                .mapToLong(total -> total.getCount())
+                                .sum()
+                        > status.getDelayedPayoutCount();
         Observation last = observations.get(shard);
         boolean progressed = last != null && last.settledCount() != settledCount;
         if (progressed) {
