@@ -10,7 +10,6 @@ import dev.payoutdb.core.json.PayoutJson;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Set;
 
 /** The {@link ProviderClient.ReplyRepairer} of an audit. See journal/bugs/audit-stops-at-broken-entry.md. */
@@ -27,22 +26,7 @@ final class ProviderReplies {
             MalformedJson.requireEndOfInput(parser);
             return json;
         } catch (IOException _) {
-            return repairMalformedReply(json, listField);
-        }
-    }
-
-    private static byte[] repairMalformedReply(byte[] json, String listField) throws IOException {
-        try {
-            return MalformedJson.readRepairedReply(json, listField, ProviderReplies::convertToStandardJson);
-        } catch (IOException error) {
-            int lastQuoteOffset = new String(json, StandardCharsets.ISO_8859_1).lastIndexOf('"');
-            if (lastQuoteOffset < 1 || json[lastQuoteOffset - 1] != '\\') {
-                throw error;
-            }
-            // The last string ends in a backslash. Two quotes end it, and keep its entry broken.
-            byte[] terminated = json.clone();
-            terminated[lastQuoteOffset - 1] = '"';
-            return MalformedJson.readRepairedReply(terminated, listField, ProviderReplies::convertToStandardJson);
+            return MalformedJson.readCompleteReply(json, listField, ProviderReplies::convertToStandardJson);
         }
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
@@ -54,6 +55,25 @@ public final class MalformedJson {
                     BrokenEntries.replaceBrokenEntries(new String(decodable, StandardCharsets.UTF_8), listField)
                             .orElseThrow(() -> e)
                             .getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /**
+     * As {@link #readRepairedReply}, for a reply whose HTTP framing shows that it is not cut. If it ends inside a string, that
+     * string therefore ends in an unescaped backslash.
+     */
+    public static <T> T readCompleteReply(byte[] json, String listField, ReplyParser<T> parser) throws IOException {
+        try {
+            return readRepairedReply(json, listField, parser);
+        } catch (IOException error) {
+            int lastQuoteOffset = Bytes.lastIndexOf(json, (byte) '"');
+            if (lastQuoteOffset < 1 || json[lastQuoteOffset - 1] != '\\') {
+                throw error;
+            }
+            // Two quotes end the string, and keep its entry broken.
+            byte[] terminated = json.clone();
+            terminated[lastQuoteOffset - 1] = '"';
+            return readRepairedReply(terminated, listField, parser);
         }
     }
 

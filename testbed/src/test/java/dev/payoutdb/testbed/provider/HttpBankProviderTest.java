@@ -275,6 +275,30 @@ class HttpBankProviderTest extends AdapterFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsALogWhoseLastStringEndsInABackslash(boolean isChunked) throws Exception {
+        byte[] page = "{\"receipts\": [], \"data\": [{\"idempotency_key\": \"a\", \"name\": \"A\\\"}]}"
+                .getBytes(StandardCharsets.UTF_8);
+        HttpServer bank = startServer(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, isChunked ? 0 : page.length);
+            exchange.getResponseBody().write(page);
+            exchange.close();
+        });
+        try {
+            replaceAdapter(bank.getAddress().getPort());
+            ReadResult read = awaitResult(onResult -> adapter.readReceiptLog("", onResult));
+
+            assertThat(read)
+                    .isInstanceOfSatisfying(
+                            ReadResult.Page.class,
+                            log -> assertThat(log.receipts()).hasSize(1));
+        } finally {
+            bank.stop(0);
+        }
+    }
+
     @Test
     void becomesReadyAtABankWithoutLimitsThatThrottlesEverySecondRequest() throws IOException {
         AtomicInteger requestCount = new AtomicInteger();

@@ -232,7 +232,7 @@ public final class HttpBankProvider implements BankProvider {
             return Future.succeededFuture(new Decoded<>(classifyReadFailure(reply), true));
         }
         return client.executeBlocking(() -> {
-            ReadResult read = ProviderJson.decodeReceipts(reply.body().getBytes(), "receipts");
+            ReadResult read = reply.decodeReceipts("receipts");
             Set<String> keys = new HashSet<>(getKeys.get());
             return new Decoded<>(
                     read,
@@ -341,8 +341,7 @@ public final class HttpBankProvider implements BankProvider {
 
     private Future<ReadResult> decodeLogPage(Reply reply) {
         return reply.status() == STATUS_OK
-                ? client.executeBlocking(
-                        () -> ProviderJson.decodeReceipts(reply.body().getBytes(), "data"))
+                ? client.executeBlocking(() -> reply.decodeReceipts("data"))
                 : Future.succeededFuture(classifyReadFailure(reply));
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.ErrorTexts;
 import io.netty.handler.codec.DateFormatter;
 import io.vertx.core.Future;
@@ -57,6 +58,14 @@ final class ProviderExchange {
             return Optional.ofNullable(headers.get(name))
                     .map(DateFormatter::parseHttpDate)
                     .map(Date::toInstant);
+        }
+
+        /** A body that only the connection's end delimits may be cut. */
+        ReadResult decodeReceipts(String listField) {
+            return ProviderJson.decodeReceipts(
+                    body.getBytes(),
+                    listField,
+                    headers.contains("Content-Length") || headers.contains("Transfer-Encoding", "chunked", true));
         }
 
         boolean closesConnection() {

@@ -79,18 +79,26 @@ public final class ProviderJson {
      * error, because an empty page may be taken as evidence. An invalid receipt is returned with its reason.
      */
     public static ReadResult decodeReceipts(byte[] json, String listField) {
+        return decodeReceipts(json, listField, false);
+    }
+
+    /** {@code isComplete} says that the HTTP framing of {@code json} shows that it is not cut. */
+    static ReadResult decodeReceipts(byte[] json, String listField, boolean isComplete) {
         try {
             return readPage(PayoutJson.FACTORY, json, listField);
         } catch (IOException _) {
-            return decodeMalformedReceipts(json, listField);
+            return decodeMalformedReceipts(json, listField, isComplete);
         }
     }
 
     /** The log never drops an entry, so one malformed value must not fail its page. */
-    private static ReadResult decodeMalformedReceipts(byte[] json, String listField) {
+    private static ReadResult decodeMalformedReceipts(byte[] json, String listField, boolean isComplete) {
         try {
-            ReadResult read = MalformedJson.readRepairedReply(
-                    json, listField, repaired -> readPage(MalformedJson.LENIENT_FACTORY, repaired, listField));
+            MalformedJson.ReplyParser<ReadResult> parser =
+                    repaired -> readPage(MalformedJson.LENIENT_FACTORY, repaired, listField);
+            ReadResult read = isComplete
+                    ? MalformedJson.readCompleteReply(json, listField, parser)
+                    : MalformedJson.readRepairedReply(json, listField, parser);
             return read instanceof ReadResult.Page(List<Receipt> receipts, String nextCursor)
                     ? new ReadResult.Page(
                             receipts.stream()

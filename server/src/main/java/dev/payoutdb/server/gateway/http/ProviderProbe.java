@@ -153,7 +153,7 @@ final class ProviderProbe {
     }
 
     private static boolean hasReceiptList(Reply reply, String listField) {
-        return ProviderJson.decodeReceipts(reply.body().getBytes(), listField) instanceof ReadResult.Page;
+        return reply.decodeReceipts(listField) instanceof ReadResult.Page;
     }
 
     private static Future<String> describeMissingList(Step step) {

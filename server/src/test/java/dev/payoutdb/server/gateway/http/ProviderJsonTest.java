@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderJsonTest {
     private static final String VALID_RECEIPT = """
@@ -62,11 +61,16 @@ class ProviderJsonTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It equals a reply that is cut inside a string", withExceptions = AssertionError.class)
     void readsAReplyWhoseLastStringEndsInABackslash() {
         byte[] json = "{\"data\": [{\"idempotency_key\": \"a\", \"name\": \"A\\\"}]}".getBytes(StandardCharsets.UTF_8);
 
-        assertThat(ProviderJson.decodeReceipts(json, "data")).isInstanceOf(ReadResult.Page.class);
+        assertThat(ProviderJson.decodeReceipts(json, "data", true))
+                .isInstanceOfSatisfying(
+                        ReadResult.Page.class,
+                        page -> assertThat(page.receipts())
+                                .extracting(Receipt::getIdempotencyKey)
+                                .containsExactly("a"));
+        assertThat(ProviderJson.decodeReceipts(json, "data", false)).isInstanceOf(ReadResult.Failed.class);
     }
 
     @Test
