@@ -19,6 +19,6 @@ Four mock banks of the tests took every request with a body for a submission, an
 **Limit.** Another server with the same API passes, such as the bank's sandbox. So does one that replaces the bank under a ready adapter and answers with 200 or 429. The circuit breaker or the throttling then limits what is sent.
 Repeating all three requests in every probe would find a 200, but only after a first submission, and one failed read would stop a working gateway. That was not tried.
 A bank without limit headers that rejects the probe's key never becomes ready. Accepting a rejected lookup would again pass any API that has a `data` list.
-`isNotReadyOnceAWebApplicationHasReplacedTheBank` and `becomesReadyAtABankWithoutLimitsThatRejectsTheProbeKey` show both, and are expected to fail.
+`isNotReadyOnceAWebApplicationHasReplacedTheBank` and `becomesReadyAtABankWithoutLimitsThatRejectsTheProbeKey` showed both, until a [later fix](probe-trusts-a-replaced-server.md).
 
 **Tests.** In `HttpBankProviderTest`: `isNotReadyWhileAWebApplicationAnswersEveryGet`, `isNotReadyWhileAnUnknownServerThrottlesEveryRequest` and `becomesReadyAtABankWithoutLimitsThatThrottlesEverySecondRequest`.

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the gateway's HTTP adapter against the simulated provider, over real sockets. */
 class HttpBankProviderTest extends AdapterFixture {
@@ -228,7 +227,6 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "A ready adapter accepts any 200 from /v1/limits", withExceptions = AssertionError.class)
     void isNotReadyOnceAWebApplicationHasReplacedTheBank() throws Exception {
         AtomicBoolean isReplaced = new AtomicBoolean();
         AtomicInteger probeCount = new AtomicInteger();
@@ -245,16 +243,15 @@ class HttpBankProviderTest extends AdapterFixture {
             isReplaced.set(true);
             submitPayouts(createBodies(1), 10_000);
             await().until(() -> probeCount.get() > 0);
-            Thread.sleep(QUIET_PERIOD);
 
-            assertThat(adapter.getUnreadyReason()).contains("provider.url");
+            await().untilAsserted(() -> assertThat(adapter.getUnreadyReason()).contains("provider.url"));
+            assertThat(adapter.isReady()).isFalse();
         } finally {
             site.stop(0);
         }
     }
 
     @Test
-    @ExpectedToFail(value = "A rejected lookup does not identify the API", withExceptions = AssertionError.class)
     void becomesReadyAtABankWithoutLimitsThatRejectsTheProbeKey() throws IOException {
         HttpServer bank = startServer(exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
@@ -294,6 +291,23 @@ class HttpBankProviderTest extends AdapterFixture {
                     .isInstanceOfSatisfying(
                             ReadResult.Page.class,
                             log -> assertThat(log.receipts()).hasSize(1));
+        } finally {
+            bank.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[]", "[\"PAY-1\"]"})
+    void becomesReadyAtABankThatAcceptsOnlyKeysOfItsOwnForm(String acceptedKeys) throws IOException {
+        HttpServer bank = startServer(exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            sendText(
+                    exchange,
+                    body.isEmpty() || body.contains(acceptedKeys) ? 200 : 400,
+                    "{\"data\": [{\"idempotency_key\": \"PAY-1\"}], \"receipts\": []}");
+        });
+        try (BankProvider probing = openAdapter(bank.getAddress().getPort(), TOKEN)) {
+            await().until(probing::isReady);
         } finally {
             bank.stop(0);
         }

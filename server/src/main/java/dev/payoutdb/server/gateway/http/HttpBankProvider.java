@@ -164,7 +164,7 @@ public final class HttpBankProvider implements BankProvider {
                         probe.requestProbe();
                     }
                 });
-        client.runIfSlow(result, SLOW_SUBMISSION_MS, probe::requestProbe);
+        client.runIfSlow(result, SLOW_SUBMISSION_MS, probe::requestLivenessProbe);
         deliverResult(
                 result.otherwise(error -> error instanceof NotWrittenException
                         ? new SubmitResult.NotWritten(String.valueOf(error.getMessage()))

@@ -3,13 +3,16 @@ package dev.payoutdb.server.gateway.http;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_OK;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_THROTTLED;
 
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.gateway.http.ProviderHttpClient.Decoded;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
 import io.vertx.core.Future;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +33,13 @@ final class ProviderProbe {
     private static final int MAX_REPLY_BYTES = 1 << 20;
     private static final String LIMITS_PATH = "/v1/limits";
     private static final String LOG_PATH = "/v1/receipts?limit=1";
-    private static final String LOOKUP_KEY = "payoutdb-probe";
+
+    /** A bank may accept only keys of its own form, so a rejected lookup is followed by the next of these. */
+    private static final List<List<String>> LOOKUP_KEYS =
+            List.of(List.of("payoutdb-probe"), List.of("00000000-0000-4000-8000-000000000000"), List.of());
+
+    private static final Set<Integer> KEY_REJECTION_STATUSES = Set.of(400, 422);
+    private static final Set<Integer> MISSING_ENDPOINT_STATUSES = Set.of(404, 405);
 
     /** The requests of a probe, in order. The last two are sent only if the first does not identify the API. */
     private enum Step {
@@ -50,6 +59,15 @@ final class ProviderProbe {
     private final AdaptiveTimeout timeout = new AdaptiveTimeout(TIMEOUT_MS);
     private volatile String failure = "No probe has been answered yet";
     private volatile boolean requested;
+    /** Since the last probe, a request has failed, and was not merely slow. */
+    private volatile boolean hasRequestFailed;
+    /** Whether the running probe must identify the API, and not only get an answer. */
+    private boolean identifiesApi;
+
+    /** {@link #LOOKUP_KEYS}, and then a key of the provider's log if it has one. */
+    private List<List<String>> lookupKeys = LOOKUP_KEYS;
+
+    private int lookupIndex;
     private boolean probing;
     private boolean hasPassed;
     /** A throttled probe resumes at the throttled request, because a rate limit may never admit all three in succession. */
@@ -71,8 +89,14 @@ final class ProviderProbe {
         return failure;
     }
 
-    /** Asks for a probe soon. Any thread may call it. */
+    /** Asks for a probe soon, after a failed request. Any thread may call it. */
     void requestProbe() {
+        hasRequestFailed = true;
+        requested = true;
+    }
+
+    /** Asks for a probe of one request soon, which adds little to the load of a slow provider. Any thread may call it. */
+    void requestLivenessProbe() {
         requested = true;
     }
 
@@ -92,6 +116,8 @@ final class ProviderProbe {
             return;
         }
         probing = true;
+        identifiesApi = hasRequestFailed || !requested;
+        hasRequestFailed = false;
         Step step = firstStep;
         firstStep = Step.LIMITS;
         Future<String> _ = runStep(step).otherwise(Throwable::toString).onSuccess(newFailure -> {
@@ -113,7 +139,7 @@ final class ProviderProbe {
             case LOG -> client.sendGet(LOG_PATH, timeout, MAX_REPLY_BYTES);
             case LOOKUP ->
                 client.sendLookup(
-                        List.of(LOOKUP_KEY),
+                        lookupKeys.get(lookupIndex),
                         "",
                         timeout,
                         MAX_REPLY_BYTES,
@@ -132,17 +158,32 @@ final class ProviderProbe {
             return describeFailure(step, reply);
         }
         boolean lacksEndpoint = step == Step.LIMITS && status >= 400 && status < 500 && status != 401 && status != 403;
+        if (step == Step.LOOKUP && KEY_REJECTION_STATUSES.contains(status)) {
+            lookupIndex = (lookupIndex + 1) % lookupKeys.size();
+            if (lookupIndex > 0) {
+                return runStep(Step.LOOKUP);
+            }
+        }
         if (status != STATUS_OK && !lacksEndpoint) {
-            return describeFailure(step, reply);
+            // A failed read does not stop a gateway whose submissions may work.
+            return step != Step.LIMITS && failure.isEmpty() && !MISSING_ENDPOINT_STATUSES.contains(status)
+                    ? Future.succeededFuture("")
+                    : describeFailure(step, reply);
         }
         return switch (step) {
             // The endpoint is optional, but a wrong URL gives the same reply. So the required ones must answer too.
             case LIMITS ->
-                failure.isEmpty() || (status == STATUS_OK && isLimitsReply(reply))
+                (failure.isEmpty() && !identifiesApi) || (status == STATUS_OK && isLimitsReply(reply))
                         ? Future.succeededFuture("")
                         : runStep(Step.LOG);
-            case LOG -> hasReceiptList(reply, "data") ? runStep(Step.LOOKUP) : describeMissingList(step);
-            case LOOKUP -> hasReceiptList(reply, "receipts") ? Future.succeededFuture("") : describeMissingList(step);
+            case LOG ->
+                reply.decodeReceipts("data") instanceof ReadResult.Page page
+                        ? startLookup(page)
+                        : describeMissingList(step);
+            case LOOKUP ->
+                reply.decodeReceipts("receipts") instanceof ReadResult.Page
+                        ? Future.succeededFuture("")
+                        : describeMissingList(step);
         };
     }
 
@@ -152,8 +193,15 @@ final class ProviderProbe {
                 || reply.headers().contains("Max-Requests-Per-Second");
     }
 
-    private static boolean hasReceiptList(Reply reply, String listField) {
-        return reply.decodeReceipts(listField) instanceof ReadResult.Page;
+    private Future<String> startLookup(ReadResult.Page logPage) {
+        lookupKeys = new ArrayList<>(LOOKUP_KEYS);
+        logPage.receipts().stream()
+                .map(Receipt::getIdempotencyKey)
+                .filter(key -> !key.isEmpty())
+                .findFirst()
+                .ifPresent(key -> lookupKeys.add(List.of(key)));
+        lookupIndex %= lookupKeys.size();
+        return runStep(Step.LOOKUP);
     }
 
     private static Future<String> describeMissingList(Step step) {
@@ -173,7 +221,7 @@ final class ProviderProbe {
         }
         intervalMs = newFailure.isEmpty() ? HEALTHY_INTERVAL_MS : backoff.increaseDelayMs();
         lastProbeAtNanos = System.nanoTime();
-        requested = false;
+        requested = hasRequestFailed;
         probing = false;
         failure = newFailure;
     }
