@@ -14,9 +14,10 @@ A failover starts that wait again, and `status` shows it.
 | Always wait | It was built first, and covers every case. But each first trial with an unused account would pay nothing for 5 minutes, which 0.4.0 did at once. |
 | Wait if the log is not empty | A shard that starts late would wait because of the other shards' payouts. |
 
-**What remains.** A shard that sees none of the other system's receipts does not wait. That needs a system whose first payments are still hidden, or that made too few to reach every shard.
-Such a log cannot be told from that of an unused account.
+**Second fix.** A shard that saw none of the other system's receipts did not wait. That needs a system whose first payments are still hidden, or that made too few to reach every shard.
+Such a log cannot be told from that of an unused account, so only the operator knows. The first read now always waits, unless `assume_unused_bank` is set. The first fix still applies then.
+`cluster up`, which is for trials, sets it. So does the simulation, except in the tests of this wait.
 
-**Cost.** Going live after another system delays the first payment by the lag bound. So does a change to a used bank, once a shard has any unexplained receipt.
+**Cost.** A new cluster's first payment is later by the lag bound, and a change of bank stops payments for as long.
 
-**Tests.** `FirstReadTest`. `RestoreLimitsTest.paysOnceIfAnEarlierSystemPaidJustBeforeTheFirstStart` shows what remains.
+**Tests.** `FirstReadTest`. `paysOnceByDefaultIfAllPaymentsOfAnEarlierSystemAreHidden` shows the second fix.

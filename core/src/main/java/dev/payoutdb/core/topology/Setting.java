@@ -93,6 +93,11 @@ public enum Setting {
     REFUSAL_TRUST_VERSION(1, 1, Integer.MAX_VALUE),
     /** The longest time until a provider that states no bound shows a request's receipts. See journal/receipt-lag.md. */
     RECEIPT_LAG_BOUND_MS(300_000, 0, 7L * 86_400_000),
+    /**
+     * 1 lets the first read of a bank's log count without the lag bound, unless it shows another system. That saves the wait in
+     * trials, and is off because it can repeat a hidden payment. See journal/bugs/first-read-misses-earlier-system.md.
+     */
+    ASSUME_UNUSED_BANK(0, 0, 1),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
     /**

@@ -35,7 +35,9 @@ public final class ClusterConfig {
             Setting.MAX_AMOUNT_USD,
             Setting.MAX_AMOUNT_USD.getMaximum(),
             Setting.RECEIPT_LAG_BOUND_MS,
-            RECEIPT_LAG_BOUND_MS));
+            RECEIPT_LAG_BOUND_MS,
+            Setting.ASSUME_UNUSED_BANK,
+            1L));
 
     private int shardCount = 1;
     private boolean oneRegionWitnesses;

@@ -54,6 +54,31 @@ class FirstReadTest extends Scenario {
         assertPaidOnceAfterTheLag(write(createSession(), request));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysOnceByDefaultIfAllPaymentsOfAnEarlierSystemAreHidden(boolean changesBank) {
+        createCluster(
+                SEED, createConfig().set(Setting.ASSUME_UNUSED_BANK, Setting.ASSUME_UNUSED_BANK.getDefaultValue()));
+        if (changesBank) {
+            awaitPromotionAfter(cluster::healAll);
+            setProvider(TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("second")));
+            cluster.runFor(2 * LAG_MS);
+        }
+        PayoutRequest request = createRequest();
+        bank.setFaults(new BankFaults(0, 0, 0, 0, 0, 1, LAG_MS));
+        bank.addForeignReceipt(createRequest());
+        bank.addForeignReceipt(request);
+        bank.setFaults(BankFaults.NONE);
+        if (changesBank) {
+            setProvider(cluster.getTopology());
+            cluster.runFor(OBSERVATION_MS);
+        } else {
+            awaitPromotionAfter(cluster::healAll);
+        }
+
+        assertPaidOnceAfterTheLag(write(createSession(), request));
+    }
+
     @Test
     void endsAlthoughAnotherShardLengthensTheLogThroughAnyGateway() {
         createCluster(SEED, new ClusterConfig().setShardCount(2).setBankPageSize(1));

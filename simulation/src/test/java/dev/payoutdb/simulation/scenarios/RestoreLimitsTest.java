@@ -112,20 +112,6 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A new cluster does not wait for the lag bound", withExceptions = AssertionError.class)
-    void paysOnceIfAnEarlierSystemPaidJustBeforeTheFirstStart() {
-        runSetUp(() -> {
-            createCluster(SEED, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, HOUR_LAG.visibilityDelayMs()));
-            bank.setFaults(HOUR_LAG);
-            request = createRequest();
-            bank.addForeignReceipt(request);
-            awaitPromotionAfter(cluster::healAll);
-        });
-
-        assertRerunPaysNothing();
-    }
-
-    @Test
     @ExpectedToFail(value = "Another reference looks like a reused key", withExceptions = AssertionError.class)
     void replaysARebuiltPayoutWhoseReferenceTheBankHasReplaced() {
         runSetUp(() -> {

@@ -72,7 +72,8 @@ record ClusterSpec(
                         false,
                         Math.clamp(Math.ceilDiv(shardCount, SHARDS_PER_ROUTER_LOOP), 1, maxLoopCount),
                         true,
-                        Map.of(),
+                        // A trial should not wait for the lag bound before its first payment.
+                        Map.of("assume_unused_bank", 1L),
                         Map.of(),
                         Map.of(),
                         Map.of())

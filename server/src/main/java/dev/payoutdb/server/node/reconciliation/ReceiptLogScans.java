@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.ReceiptLogProgress;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
@@ -95,11 +96,13 @@ final class ReceiptLogScans {
     }
 
     /**
-     * Returns whether the first read of {@code provider} must wait for the lag bound, because another system has used the bank,
-     * and may have paid until this term began. See journal/bugs/first-read-misses-earlier-system.md.
+     * Returns whether the first read of {@code provider} must wait for the lag bound, because another system
+     * may have paid until this term began. See journal/bugs/first-read-misses-earlier-system.md.
      */
     boolean mayLackEarlierReceipts(String provider, ReceiptPage page) {
-        return awaitsFirstRead(provider) && page.getLogCursor().getOffset() > 0 && verifier.hasUnexplainedReceipts();
+        return awaitsFirstRead(provider)
+                && (context.getSetting(Setting.ASSUME_UNUSED_BANK) == 0
+                        || (page.getLogCursor().getOffset() > 0 && verifier.hasUnexplainedReceipts()));
     }
 
     /** Returns the time from which the first read of the bank in force waits for the lag bound. */
