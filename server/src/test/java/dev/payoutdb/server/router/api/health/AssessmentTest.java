@@ -201,6 +201,21 @@ class AssessmentTest {
     }
 
     @Test
+    void detectsNoStallWhileRefusedPayoutsAwaitTheLagBound() {
+        PaymentProgress progress = new PaymentProgress();
+        nodes.get("primary").setAppliedPayoutCount(9);
+        primary.setPendingCount(9)
+                .setDelayedPayoutCount(9)
+                .addOwedTotalsBuilder()
+                .setState(PayoutState.PENDING)
+                .setCount(9);
+
+        assertThat(progress.observeShards(createShards(), 0)).isEmpty();
+        assertThat(progress.observeShards(createShards(), PaymentProgress.SHARD_TIMEOUT_MS))
+                .isEmpty();
+    }
+
+    @Test
     void detectsAStallOnlyWhilePayoutsCouldBeSent() {
         PaymentProgress progress = new PaymentProgress();
         long timeoutMs = PaymentProgress.CLUSTER_TIMEOUT_MS;
