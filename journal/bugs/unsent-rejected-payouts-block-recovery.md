@@ -24,6 +24,8 @@ request at full speed. The isolation moved from the gateway's memory into the ro
 
 **Wrong guess.** We first limited the rate after 32 rejected requests, and expected the test's 10 valid payouts to fill requests of their own. All 122 first requests were rejected, so
 the valid payouts had to be found singly, and 4 requests a second were too few.
+We also took any acceptance since a payout's commit as proof that the bank works. On a real cluster, 29 of 30 payouts then became `uncertain` although all were rejected. Counting only those since its first return to the outbox
+still failed `keepsTheRestOfABacklogPendingOnceTheBankRejectsEveryRequest`, because a primary can learn of an acceptance late. Now the accepted batch must have been formed after that return.
 
 **Cost.** A bank that rejects everything gets each payout once, up to `max_in_flight_payouts` of each shard in a lag bound. A rejected run that is larger delays the shard's other payouts by a bound for each such part.
 Valid payouts that shared a request with a rejected run, and are rarer than 1 in 1,000 there, are found at the limited rate.

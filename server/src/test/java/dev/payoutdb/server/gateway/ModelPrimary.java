@@ -101,9 +101,7 @@ final class ModelPrimary {
         List<String> keys = status.getState() == PullStatus.State.WRITING ? null : openBatches.remove(status.getPull());
         if (keys != null && status.getReceiptsCount() > 0) {
             rejections.recordAcceptance();
-            if (isolations.containsKey(keys.getFirst())) {
-                rejections.recordAcceptedIsolatedBatch();
-            }
+            rejections.recordAcceptedBatch(position, isolations.containsKey(keys.getFirst()));
         }
         if (keys != null && status.getState() == PullStatus.State.ABANDONED) {
             abandonedCount += keys.size();
@@ -118,9 +116,10 @@ final class ModelPrimary {
         }
         Isolation previous = isolations.getOrDefault(keys.getFirst(), Isolation.getDefaultInstance());
         Isolation next = rejections
-                .recordRejection(keys.size(), status.getRefusal(), previous, true)
+                .recordRejection(keys.size(), status.getRefusal(), previous)
                 .getIsolation();
-        keys.forEach(key -> isolations.put(key, next));
+        keys.forEach(key ->
+                isolations.put(key, next.toBuilder().setFirstReturnPosition(1).build()));
         if (next.getSoleRejectionCount() >= RejectionPolicy.MAX_SOLE_REJECTIONS) {
             openBatches.remove(status.getPull());
         }

@@ -104,6 +104,25 @@ class BankBehaviorTest extends Scenario {
     }
 
     @Test
+    void keepsTheRestOfABacklogPendingOnceTheBankRejectsEveryRequest() {
+        start(2, new ClusterConfig().setBankLimits(5, 2));
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(15);
+        setBankConnected(true);
+        runUntil("the bank accepts a request", () -> !bank.getReceipts().isEmpty());
+        bank.setFaults(BankFaults.createRefusals(0, 1, 0));
+        cluster.runFor(90_000);
+
+        assertThat(keys)
+                .filteredOn(key -> bank.findReceipt(key) == null)
+                .isNotEmpty()
+                .allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
+        bank.clearFaults();
+        awaitReceipts(keys);
+    }
+
+    @Test
     void keepsPayoutsPendingAcrossAFailoverWhileTheBankRejectsEveryRequest() {
         start(2);
         awaitState(writePayout(), PayoutState.PAID);

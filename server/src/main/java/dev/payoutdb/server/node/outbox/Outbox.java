@@ -120,9 +120,7 @@ public final class Outbox implements StateListener {
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
         if (outcome.getReceiptsCount() > 0) {
             recordAcceptance();
-            if (isIsolated(batch.getIdempotencyKeysList())) {
-                rejections.recordAcceptedIsolatedBatch();
-            }
+            rejections.recordAcceptedBatch(outcome.getBatchPosition(), isIsolated(batch.getIdempotencyKeysList()));
         }
     }
 

@@ -204,11 +204,7 @@ final class RefusalVerifier {
             // Otherwise a rejected pay run would pass a reduced limit one payout at a time.
             sizeLimit.recordRequest(true);
         }
-        return rejections.recordRejection(
-                batch.getIdempotencyKeysCount(),
-                refusal,
-                first.getIsolation(),
-                acceptancePosition > first.getCommitPosition());
+        return rejections.recordRejection(batch.getIdempotencyKeysCount(), refusal, first.getIsolation());
     }
 
     /**

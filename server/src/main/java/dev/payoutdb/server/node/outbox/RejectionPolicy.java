@@ -16,7 +16,7 @@ public final class RejectionPolicy {
 
     private static final long MIN_SOLE_RETRY_DELAY_MS = 1_000;
 
-    /** This many different rejected requests are an outage for a payout since whose commit nothing was accepted. */
+    /** This many different rejected requests are an outage for a payout since whose first return to the outbox nothing was accepted. */
     private static final int MIN_OUTAGE_REQUESTS = 3;
 
     /** This many are an outage for every payout. */
@@ -33,6 +33,7 @@ public final class RejectionPolicy {
     private static final int MAX_RECOVERED_BATCH_SIZE = 1 << 11;
 
     private boolean isRateLimited;
+    private long lastAcceptedBatchPosition;
     private int acceptedBatchCount;
     private int recoveredBatchSize = 1;
     private long nextBatchAtMs = Long.MIN_VALUE;
@@ -42,8 +43,9 @@ public final class RejectionPolicy {
         isRateLimited = false;
     }
 
-    public void recordAcceptedIsolatedBatch() {
-        if (++acceptedBatchCount > MIN_RECOVERY_BATCHES) {
+    public void recordAcceptedBatch(long batchPosition, boolean isIsolated) {
+        lastAcceptedBatchPosition = Math.max(lastAcceptedBatchPosition, batchPosition);
+        if (isIsolated && ++acceptedBatchCount > MIN_RECOVERY_BATCHES) {
             recoveredBatchSize = Math.min(MAX_RECOVERED_BATCH_SIZE, 2 * recoveredBatchSize);
         }
     }
@@ -52,12 +54,13 @@ public final class RejectionPolicy {
      * Records the rejection of a batch of {@code payoutCount}, and returns {@code refusal} with the members' next isolation.
      *
      * @param previous the isolation of the first member
-     * @param wereOthersAccepted whether the provider has accepted a request since the first member's commit
      */
-    public Refusal recordRejection(int payoutCount, Refusal refusal, Isolation previous, boolean wereOthersAccepted) {
+    public Refusal recordRejection(int payoutCount, Refusal refusal, Isolation previous) {
         acceptedBatchCount = 0;
         recoveredBatchSize = 1;
         isRateLimited = refusal.getRejectedRequestCount() >= MAX_UNLIMITED_REQUESTS;
+        boolean wereOthersAccepted =
+                previous.getFirstReturnPosition() > 0 && lastAcceptedBatchPosition > previous.getFirstReturnPosition();
         boolean isOutage =
                 refusal.getRejectedRequestCount() >= (wereOthersAccepted ? MAX_OUTAGE_REQUESTS : MIN_OUTAGE_REQUESTS);
         boolean isSole = payoutCount == 1 && !refusal.getSharesRequest();

@@ -94,7 +94,10 @@ final class OutboxTransitions {
                 updater.updateWithoutVersion(state.getPayoutView(key), stamp, row -> {
                     row.setRefusalCount(row.getRefusalCount() + 1);
                     if (batch.getRefusal().hasIsolation()) {
-                        row.setIsolation(batch.getRefusal().getIsolation());
+                        long position =
+                                row.hasIsolation() ? row.getIsolation().getFirstReturnPosition() : stamp.position();
+                        row.setIsolation(
+                                batch.getRefusal().getIsolation().toBuilder().setFirstReturnPosition(position));
                     }
                 });
             }
