@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
 
+    /** How long a forced candidacy waits for the seal of a witness that has answered the survey with a longer log. */
+    private static final long FORCED_SEAL_TIMEOUT_MS = 60_000;
+
     /**
      * What the failure detector knew.
      *
@@ -182,7 +185,8 @@ public final class Candidacy {
         recordProgress();
         sendSeals();
         if (isForced()) {
-            scope.schedule(Recovery.FORCED_SURVEY_MS, this::selectReachableLog);
+            long deadlineMs = context.getMonotonicMs() + FORCED_SEAL_TIMEOUT_MS;
+            scope.schedule(Recovery.FORCED_SURVEY_MS, () -> awaitReachableSeals(deadlineMs));
         }
     }
 
@@ -259,17 +263,44 @@ public final class Candidacy {
                 .toList();
     }
 
+    /** A seal needs an fsync, which the survey's query did not. */
+    private void awaitReachableSeals(long deadlineMs) {
+        boolean isSealMissing = inputs.survey().entrySet().stream()
+                .anyMatch(entry -> !sealed.containsKey(entry.getKey())
+                        && LogSummaries.BY_END.compare(
+                                        entry.getValue().getLog(),
+                                        context.getLog().getSummary())
+                                > 0);
+        if (isSealMissing && context.getMonotonicMs() < deadlineMs) {
+            recordProgress();
+            scope.schedule(Recovery.RESEND_INTERVAL_MS, () -> awaitReachableSeals(deadlineMs));
+        } else {
+            selectReachableLog();
+        }
+    }
+
     /** Without a seal quorum, takes the most advanced reachable log that continues this node's committed log. */
     private void selectReachableLog() {
         List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
         nodeLogs.forEach((node, log) -> sources.add(CopyPlan.Source.createUnfenced(node, log)));
         LogSummary ownLog = context.getLog().getSummary();
-        LogSummary selected = sources.stream()
-                .map(CopyPlan.Source::log)
+        List<LogSummary> logs = sources.stream().map(CopyPlan.Source::log).toList();
+        LogSummary selected = logs.stream()
+                .map(log -> SealQuorum.extendBackward(log, logs))
                 .filter(log -> LogSummaries.contains(log, context.getCommitted())
                         && LogSummaries.BY_END.compare(log, ownLog) > 0)
                 .max(LogSummaries.BY_END)
                 .orElse(ownLog);
+        for (Map.Entry<String, LogSummary> entry : nodeLogs.entrySet()) {
+            LogSummary log = entry.getValue();
+            if (log.getBase().getPosition() > selected.getEndPosition()
+                    && LogSummaries.BY_END.compare(log, selected) > 0) {
+                failCandidacy(
+                        "node=%s has records through position=%d, which this node cannot copy. Force the failover to that node"
+                                .formatted(entry.getKey(), log.getEndPosition()));
+                return;
+            }
+        }
         copyGap(selected, sources);
     }
 

@@ -231,11 +231,14 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         // A repeated request must not force a second failover. One whose first never committed is still needed.
-        if (context.getCommitted().getEpoch() > requestedEpoch) {
+        if (Math.max(context.getCommitted().getEpoch(), host.getKnownEpoch()) > requestedEpoch) {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
         if (plan != null && plan.cause() == PromotionCause.SWITCHOVER && survey.hasLiveCandidate(requestedEpoch)) {
+            plan = null;
+        }
+        if (plan != null && plan.isForced() && survey.mayHaveLivePrimaryAfter(requestedEpoch, plan.witnessGroup())) {
             plan = null;
         }
         boolean mayStartCandidacy = isPrimarySuspected() && context.getMonotonicMs() >= notBeforeMs;

@@ -63,12 +63,18 @@ final class SealQuorum {
         List<LogSummary> logs = statuses.stream()
                 .filter(status -> isCurrent(status, forcedEpoch))
                 .map(WitnessStatus::getLog)
-                .sorted(Comparator.comparingLong(log -> -log.getBase().getPosition()))
                 .toList();
-        LogSummary selected = Collections.max(logs, LogSummaries.BY_END);
-        for (LogSummary log : logs) {
-            selected = LogSummaries.extendBackward(selected, log);
+        return extendBackward(Collections.max(logs, LogSummaries.BY_END), logs);
+    }
+
+    /** Returns {@code selected} with the earlier records that {@code logs} have without a gap. */
+    static LogSummary extendBackward(LogSummary selected, List<LogSummary> logs) {
+        LogSummary extended = selected;
+        for (LogSummary log : logs.stream()
+                .sorted(Comparator.comparingLong(log -> -log.getBase().getPosition()))
+                .toList()) {
+            extended = LogSummaries.extendBackward(extended, log);
         }
-        return selected;
+        return extended;
     }
 }

@@ -269,6 +269,18 @@ final class Survey {
                         .anyMatch(status -> isLiveCandidate(status.getPromise(), status.getSilenceMs(), epoch));
     }
 
+    /**
+     * Returns whether a request to force a failover from {@code epoch} to {@code witnessGroup} may have been overtaken. If a later
+     * forced failover has installed that group, two of its witnesses must answer, which the candidate would need in any case.
+     */
+    boolean mayHaveLivePrimaryAfter(long epoch, String witnessGroup) {
+        boolean isInstalled = shardRecord.getForcedEpoch() > epoch
+                && (witnessGroup.isEmpty()
+                        || witnessGroup.equals(context.resolveWitnessGroup(shardRecord.getWitnessGroup())));
+        return hasLiveCandidate(epoch)
+                || (isInstalled && getRecentObservations().count() < 2);
+    }
+
     private boolean isLiveCandidate(EpochGrant grant, long silenceMs, long afterEpoch) {
         return grant.getEpoch() > afterEpoch
                 && !grant.getNode().equals(context.getName())
