@@ -70,6 +70,13 @@ class BackupRetryTest {
                 .hasHours(1);
     }
 
+    @Test
+    void refusesAManifestThatBeginsWithZeroBytes(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("manifest.json"), "\0\0\0\0\"format_version\": 2}");
+
+        CommandRun.run("backup", "verify", directory.toString()).expectExit(ExitCodes.INVALID_INPUT);
+    }
+
     private HttpServer startServer() throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::sendReply);

@@ -20,6 +20,7 @@ import dev.payoutdb.server.node.state.StateBackup;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.disk.DurableFiles;
 import java.io.BufferedInputStream;
+import java.io.CharConversionException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -191,6 +192,8 @@ record BackupDirectory(Path path) {
             return JSON.treeToValue(tree, BackupManifest.class);
         } catch (JsonProcessingException e) {
             throw createInvalid(file, e.getOriginalMessage());
+        } catch (CharConversionException _) {
+            throw createInvalid(file, "it is not text");
         }
     }
 
