@@ -460,6 +460,27 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/pay-runs/{pay_run_id}/close:
+    post:
+      operationId: closePayRun
+      tags: [pay-runs]
+      summary: Record that a cancelled pay run needs no further corrected file
+      description: >-
+        `payoutdb pay` then takes rows that equal the run's wages for new ones. No payout changes. It is safe to repeat. A run that is
+        not cancelled gets 409, and a 503 names the shards that may lack the record.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayRunClosureRequest'}}}
+      responses:
+        '200':
+          description: The pay run afterwards.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/pay-runs/{pay_run_id}/manifest:
     get:
       operationId: getManifest
@@ -1345,9 +1366,13 @@ components:
             description: Has exactly one of `idempotency_keys` and `error`.
             type: object
             minProperties: 1
-            maxProperties: 1
+            oneOf: [{required: [idempotency_keys]}, {required: [error]}]
             properties:
               idempotency_keys: {type: array, items: {$ref: '#/components/schemas/IdempotencyKey'}}
+              cancelled_run_keys:
+                description: The account's last 16 payouts in cancelled pay runs, of any age. It is absent if there is none.
+                type: array
+                items: {$ref: '#/components/schemas/IdempotencyKey'}
               error: {$ref: '#/components/schemas/Problem'}
     PayoutLookup:
       type: object
@@ -1492,7 +1517,7 @@ components:
       type: object
       required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
                  withdrawn_count, stopped_count, cancelled_earlier_count, undecided_count, conflict_count, missing_count, totals, owed,
-                 may_omit_payouts, manifest_key_count, cancellation, cancelled, unavailable_shards]
+                 may_omit_payouts, manifest_key_count, cancellation, cancelled, closures, unavailable_shards]
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         settled: {type: boolean, description: No payout is pending or uncertain.}
@@ -1526,7 +1551,21 @@ components:
         owed: {type: array, items: {$ref: '#/components/schemas/Total'}}
         cancellation: {$ref: '#/components/schemas/OptionalAttribution'}
         cancelled: {type: boolean, description: Every shard has the cancellation.}
+        closures:
+          description: The statements that this cancelled run needs no further corrected file, oldest first.
+          type: array
+          items:
+            type: object
+            required: [corrected_by, submitted_by]
+            properties:
+              corrected_by: {type: [string, 'null']}
+              submitted_by: {type: string}
         unavailable_shards: {type: array, items: {type: integer}}
+    PayRunClosureRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        corrected_by: {$ref: '#/components/schemas/PayRunId', description: The pay run of the corrected file.}
     PayRunCount:
       type: object
       required: [pay_run_id, payout_count]

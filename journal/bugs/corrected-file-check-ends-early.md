@@ -15,3 +15,5 @@
 **What remains.** A run that repays most stopped accounts still ends the check, as documented, because the next file may be the next period's.
 
 **Test.** `CorrectedFileIT`, in `checkPartlyCorrectedRun`.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

@@ -13,3 +13,5 @@
 **Tests.** `CorrectedFileIT.checkExpenseBeforeCancellation`. `refusesTooLateRowAfterExpensesOfStoppedAccounts` is expected to fail.
 
 **What remains.** An expense after the cancellation still counts, because a corrected wage may have any amount.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

@@ -17,3 +17,5 @@ The first version skipped an account whose short history already had a payout of
 And a run that is never corrected now refuses equal rows for longer. Such a file equals the corrected one, so `paysEqualRowsLongAfterUncorrectedRun` is expected to fail.
 
 **Tests.** `CorrectedFileIT`, in `checkTooLateRowWithLaterPayouts` and `checkTooLateRowBeforeLaterPayoutOfItsRun`. `refusesTooLateRowWithLaterPayoutsInFileWithoutStoppedAccount` is expected to fail.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

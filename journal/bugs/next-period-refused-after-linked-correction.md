@@ -13,3 +13,5 @@
 **What remains.** February needs that option.
 
 **Tests.** `CorrectedFileIT`, in `checkRefusalAfterLinkedCorrection`. `paysNextPeriodAfterLinkedCorrectionOfFewRows` is expected to fail.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

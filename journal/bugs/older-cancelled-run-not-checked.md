@@ -13,3 +13,5 @@ That alone would refuse a stopped wage of February for a too-late one of January
 **What remains.** If the second run paid most of the accounts that the first has stopped, the first counts as corrected, and is not checked. That history equals a correction that was itself cancelled.
 
 **Test.** `CorrectedFileIT`, in `checkTwoCancelledRuns`. `checkCancellationsInTwoPeriods` guards the case of February.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

@@ -11,3 +11,5 @@
 **Cost.** While any shard is down, a row that equals its account's too-late wage waits, also in the next period.
 
 **Tests.** `CancelledRunCheckTest.defersTooLateRowWhileStoppedAccountsAreUnavailable` and `decidesDeferredRowOnceShardAnswers`.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

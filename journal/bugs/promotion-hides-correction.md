@@ -12,3 +12,5 @@
 An exact rule needs the operator to state which run a file corrects, which was not tried.
 
 **Tests.** `CancelledRunCheckTest.paysNextPeriodAfterPromotionHasRaisedStoppedVersion`, and `paysNextPeriodAfterCorrectionThatPrecededCancellation`, which is expected to fail.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

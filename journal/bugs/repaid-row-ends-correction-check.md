@@ -15,3 +15,5 @@ A third model cancelled the row of a worker who had left, and next month's 40 wa
 **Cost.** One more listing for a run that stopped nothing.
 
 **Tests.** `CorrectedFileIT.checkRepaidRowCancelledByKey` and `CancelledRunCheckTest.refusesOldTooLateRowOfRunWhoseRowsWereCancelledByKey`.
+
+**Superseded.** [A recorded closure](../corrected-files.md) replaced this rule and its tests. `CorrectedFileIT.recordsWhetherFileCorrectsRun` has the cases that were open.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,11 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of a corrected file with unavailable shards and long histories. The cancelled run is {@code jan}. */
 class CancelledRunCheckTest {
     private static final String CANCELLATION = "\"cancellation\": {\"actor\": \"a\", \"reason\": \"first\"}";
+    private static final String CLOSURE = CANCELLATION + ", \"closures\": [{\"submitted_by\": \"a\"}]";
     private static final String PAID = "\"state\": \"paid\"";
     private static final String TOO_LATE = PAID + ", \"pay_run_id\": \"jan\"";
     private static final String STOPPED_GROUP =
@@ -36,49 +37,86 @@ class CancelledRunCheckTest {
 
     private final Map<String, String> payoutsByKey = new HashMap<>();
     private final Map<String, List<String>> keysByAccount = new HashMap<>();
-    private final Set<String> unavailableAccountIds = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger remainingOverloadCount = new AtomicInteger();
     private final Set<String> submittedAccountIds = ConcurrentHashMap.newKeySet();
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void defersTooLateRowWhileStoppedAccountsAreUnavailable(boolean isListingPartial) throws IOException {
+    @Test
+    void asksAboutEqualWageWhileAnotherShardIsUnavailable() throws IOException {
         addRunWithOneRepaidAccount();
-        unavailableAccountIds.addAll(List.of("s2", "s3"));
 
-        CommandRun run = createRouter(() ->
-                        isListingPartial ? formatPage("[1]", "jan-s1") : formatPage("[]", "jan-s1", "jan-s2", "jan-s3"))
+        CommandRun run = createRouter(() -> CANCELLATION + ", \"unavailable_shards\": [1]")
                 .runCommand("pay", writePayroll(List.of("late", "s1")), "--retry-timeout=0");
 
-        assertThat(submittedAccountIds).containsExactly("s1");
-        assertThat(run.output() + run.errorOutput()).contains("shard_unavailable");
+        assertThat(submittedAccountIds).isEmpty();
+        assertThat(run.expectExit(5).errorOutput())
+                .contains("--corrects jan", "--close-run jan")
+                .doesNotContain("Remove the row");
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void decidesDeferredRowOnceShardAnswers(boolean isCorrected) throws IOException {
+    @ValueSource(strings = {CLOSURE, "\"cancellation\": null"})
+    void paysEqualWageWhileAnotherShardIsUnavailable(String runFields) throws IOException {
         addRunWithOneRepaidAccount();
-        if (isCorrected) {
-            addPayout("repaid-s2", "s2", 950, PAID);
-        }
 
-        createRouter(() -> submittedAccountIds.isEmpty()
-                        ? formatPage("[1]", "jan-s1")
-                        : formatPage("[]", "jan-s1", "jan-s2", "jan-s3"))
-                .runCommand("pay", writePayroll(List.of("late", "s1")), "--retry-timeout=60")
-                .expectExit(4);
+        createRouter(() -> runFields + ", \"unavailable_shards\": [1]")
+                .runCommand("pay", writePayroll(List.of("late", "s1")), "--retry-timeout=0");
 
-        assertThat(submittedAccountIds).isEqualTo(isCorrected ? Set.of("late", "s1") : Set.of("s1"));
+        assertThat(submittedAccountIds).containsExactlyInAnyOrder("late", "s1");
     }
 
     @Test
-    void defersOldTooLateRowWhileAllStoppedAccountsAreUnavailable() throws IOException {
+    void defersEqualWageWhileItsShardOmitsRun() throws IOException {
         addRunWithOneRepaidAccount();
 
-        createRouter(() -> formatPage("[1]"))
-                .runCommand("pay", writePayroll(List.of("late")), "--retry-timeout=0")
+        createRouter(() -> "\"unavailable_shards\": [0]")
+                .runCommand("pay", writePayroll(List.of("late", "other")), "--retry-timeout=0")
                 .expectExit(6);
 
+        assertThat(submittedAccountIds).containsExactly("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void decidesDeferredRowOnceShardAnswers(boolean isClosed) throws IOException {
+        addRunWithOneRepaidAccount();
+        String runFields = isClosed ? CLOSURE : CANCELLATION;
+
+        createRouter(() -> submittedAccountIds.isEmpty() ? "\"unavailable_shards\": [0]" : runFields)
+                .runCommand("pay", writePayroll(List.of("late", "other")), "--retry-timeout=60")
+                .expectExit(4);
+
+        assertThat(submittedAccountIds).isEqualTo(isClosed ? Set.of("late", "other") : Set.of("other"));
+    }
+
+    @Test
+    void refusesWholeFileAfterRouterWasOverloaded() throws IOException {
+        addRunWithOneRepaidAccount();
+        remainingOverloadCount.set(1);
+
+        createRouter(() -> CANCELLATION)
+                .runCommand("pay", writePayroll(List.of("late", "s1")))
+                .expectExit(5);
+
         assertThat(submittedAccountIds).isEmpty();
+    }
+
+    @Test
+    void refusesCorrectionOfRunThatMayOmitPayouts() throws IOException {
+        createRouter(() -> CANCELLATION + ", \"may_omit_payouts\": true")
+                .runCommand("pay", writePayroll(List.of("late")), "--corrects=jan")
+                .expectExit(5);
+
+        assertThat(submittedAccountIds).isEmpty();
+    }
+
+    @Test
+    void advisesNoRemovalOfUndecidedRow() throws IOException {
+        addPayout("jan-late", "late", 950, TOO_LATE.replace("paid", "uncertain"));
+
+        CommandRun run =
+                createRouter(() -> CANCELLATION).runCommand("pay", writePayroll(List.of("late")), "--corrects=jan");
+
+        assertThat(run.expectExit(5).errorOutput()).contains("undecided").doesNotContain("Remove the row");
     }
 
     @Test
@@ -86,7 +124,7 @@ class CancelledRunCheckTest {
         addPayout("jan-s1", "s1", 950, STOPPED_GROUP + "\"write_off\": {\"actor\": \"a\", \"reason\": \"second\"}");
         addPayout("jan-s2", "s2", 950, STOPPED);
 
-        createRouter(() -> formatPage("[]", "jan-s1", "jan-s2")).runCommand("pay", writePayroll(List.of("s1", "s2")));
+        createRouter(() -> CANCELLATION).runCommand("pay", writePayroll(List.of("s1", "s2")));
 
         assertThat(submittedAccountIds).containsExactlyInAnyOrder("s1", "s2");
     }
@@ -96,46 +134,11 @@ class CancelledRunCheckTest {
         addPayout("jan-late", "late", 950, TOO_LATE);
         addPayout("jan-s1", "s1", 950, STOPPED.replace("stopped", "cancelled_earlier"));
 
-        createRouter(() -> formatPage("[]", "jan-s1"))
+        createRouter(() -> CANCELLATION)
                 .runCommand("pay", writePayroll(List.of("late", "s1")))
                 .expectExit(5);
 
         assertThat(submittedAccountIds).isEmpty();
-    }
-
-    @Test
-    void paysNextPeriodWithoutAccountWhoseRowWasCancelledByKey() throws IOException {
-        addPayout("jan-late", "late", 950, TOO_LATE);
-        addPayout("jan-s1", "s1", 950, STOPPED.replace("stopped", "cancelled_earlier"));
-
-        createRouter(() -> formatPage("[]", "jan-s1")).runCommand("pay", writePayroll(List.of("late")));
-
-        assertThat(submittedAccountIds).containsExactly("late");
-    }
-
-    @Test
-    void paysNextPeriodAfterPromotionHasRaisedStoppedVersion() throws IOException {
-        checkNextPeriodIsPaid(STOPPED + ", \"gap\": {\"status\": \"recovered\"}");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only payouts after the cancellation count as its correction",
-            withExceptions = AssertionError.class)
-    void paysNextPeriodAfterCorrectionThatPrecededCancellation() throws IOException {
-        checkNextPeriodIsPaid(STOPPED);
-    }
-
-    /** The stopped payout has {@code stoppedFields}, and a version beyond the position of its correction. */
-    private void checkNextPeriodIsPaid(String stoppedFields) throws IOException {
-        addPayout("jan-late", "late", 950, TOO_LATE);
-        addPayout("jan-s1", "s1", 950, stoppedFields);
-        payoutsByKey.compute("jan-s1", (_, json) -> json.replace("\"version\": 2", "\"version\": 9"));
-        addPayout("repaid-s1", "s1", 900, PAID);
-
-        createRouter(() -> formatPage("[]", "jan-s1")).runCommand("pay", writePayroll(List.of("late", "s1")));
-
-        assertThat(submittedAccountIds).containsExactlyInAnyOrder("late", "s1");
     }
 
     /** {@code pay} checks up to 16 batches at once in a heap of 1 GiB. */
@@ -152,7 +155,7 @@ class CancelledRunCheckTest {
         }
         addPayout("jan-w0", "w0", 950, STOPPED);
 
-        CommandRun run = createRouter(() -> formatPage("[]", "jan-w0"))
+        CommandRun run = createRouter(() -> CANCELLATION)
                 .launchCommand(CancelledRunCheckTest::runWithSmallHeap, "pay", writePayroll(accountIds));
 
         assertThat(submittedAccountIds).as(run.output()).hasSameSizeAs(accountIds);
@@ -194,12 +197,8 @@ class CancelledRunCheckTest {
         keysByAccount.computeIfAbsent(accountId, _ -> new ArrayList<>()).addFirst(key);
     }
 
-    private String formatPage(String unavailableShards, String... keys) {
-        return "{\"data\": %s, \"next_cursor\": null, \"unavailable_shards\": %s}"
-                .formatted(List.of(keys).stream().map(payoutsByKey::get).toList(), unavailableShards);
-    }
-
-    private ScriptedRouter createRouter(Supplier<String> cancelledPage) {
+    /** {@code runFields} supplies the JSON fields of the summary of {@code jan}. */
+    private ScriptedRouter createRouter(Supplier<String> runFields) {
         return new ScriptedRouter(
                 directory,
                 (endpoint, item) -> switch (endpoint) {
@@ -213,14 +212,12 @@ class CancelledRunCheckTest {
                         yield "{\"error\": {\"status\": 400, \"code\": \"invalid_request\", \"detail\": \"recorded\", \"outcome\": \"not_committed\"}}";
                     }
                 },
-                path -> path.endsWith("/payouts")
-                        ? cancelledPage.get()
-                        : "{\"pay_run_id\": \"jan\", " + CANCELLATION + "}");
+                _ -> "{\"pay_run_id\": \"jan\", " + runFields.get() + "}");
     }
 
     private String formatAccountKeys(String accountId) {
-        if (unavailableAccountIds.contains(accountId)) {
-            return ScriptedRouter.UNAVAILABLE;
+        if (remainingOverloadCount.getAndDecrement() > 0) {
+            return ScriptedRouter.OVERLOADED;
         }
         return keysByAccount.containsKey(accountId)
                 ? "{\"idempotency_keys\": [\"" + String.join("\", \"", keysByAccount.get(accountId)) + "\"]}"

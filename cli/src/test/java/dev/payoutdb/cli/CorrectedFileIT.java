@@ -13,9 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A corrected file repeats no row for which the cancellation of its run was too late. A row here is a key, an account and an amount. */
 class CorrectedFileIT extends AbstractCommandTest {
@@ -47,44 +47,122 @@ class CorrectedFileIT extends AbstractCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only a stopped account in the file extends the history that is compared",
-            withExceptions = AssertionError.class)
-    void refusesTooLateRowWithLaterPayoutsInFileWithoutStoppedAccount() throws IOException {
-        startCluster(createOptions(), "east");
+    void recordsWhetherFileCorrectsRun() {
+        startCluster(createOptions().setShardCount(2), "east");
+        assertAll(
+                this::checkLaterPayoutsInFileWithoutStoppedAccount,
+                this::checkExpensesOfStoppedAccounts,
+                this::checkRepaidStoppedRowAmongRowsCancelledByKey,
+                this::checkNextPeriodAfterLinkedCorrection,
+                this::checkNextPeriodAfterUncorrectedRun,
+                this::checkCorrectionBeforeCancellation,
+                this::checkCorrectionWithExactlyStoppedWages,
+                this::checkUndeclaredCorrection,
+                this::checkCancelledCorrection,
+                this::checkCorrectionAfterNextPeriod,
+                this::checkUncancelledRunId);
+    }
+
+    private void checkLaterPayoutsInFileWithoutStoppedAccount() throws IOException {
         cancelRunBeforeExpenses();
         assertRefusal("fixed-t1,t1,9.50\n", "wrong-t1");
+        client.openSession().submitPayout(createRequest("t2", "repair-t2", 950, "wrong-t2"));
+        submitExpenses("t2");
+        assertRefusal("fixed-t2,t2,9.50\n", "repair-t2");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The next period's file equals a corrected file that repeats the replaced rows",
-            withExceptions = AssertionError.class)
-    void paysNextPeriodAfterLinkedCorrectionOfFewRows() throws IOException {
-        startCluster(createOptions(), "east");
-        replaceOneOfThreeStoppedRows();
-        runCommand(0, "pay", writePayroll("next-u1,u1,9.50\n"));
+    private void checkExpensesOfStoppedAccounts() throws IOException {
+        cancelRun("a", "wrong-a1,a1,9.50\n", "wrong-a2,a2,9.50\n");
+        runCommand(0, "pay", writePayroll("expense-a2,a2,1.20\n"), "--pay-run=expense-a");
+        assertRefusal("fixed-a1,a1,9.50\nfixed-a2,a2,9.50\n", "wrong-a1");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The check of a run whose stopped rows were never paid has no end",
-            withExceptions = AssertionError.class)
-    void paysEqualRowsLongAfterUncorrectedRun() throws IOException {
-        startCluster(createOptions(), "east");
-        cancelRunBeforeExpenses();
-        runCommand(0, "pay", writePayroll("next-t1,t1,9.50\nnext-t2,t2,9.50\n"));
+    private void checkRepaidStoppedRowAmongRowsCancelledByKey() throws IOException {
+        runCommand(0, "pay", writePayroll("wrong-b1,b1,9.50\n"), "--pay-run=b", "--wait");
+        submitCancelledPayout(createRequest("b", "wrong-b", 950, null));
+        runCommand(4, "pay-run", "cancel", "b", "--reason=test", "--yes");
+        client.openSession()
+                .submitPayout(createRequest("b2", "wrong-b2", 950, null).withPayRunId("b"));
+        runCommand(0, "pay", writePayroll("urgent-b2,b2,9.50\n"), "--pay-run=urgent-b");
+        assertRefusal("fixed-b1,b1,9.50\nfixed-b,b,9.50\n", "wrong-b1");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A payout of any amount after the cancellation counts as a corrected wage",
-            withExceptions = AssertionError.class)
-    void refusesTooLateRowAfterExpensesOfStoppedAccounts() throws IOException {
-        startCluster(createOptions(), "east");
-        cancelRun("t", "wrong-t1,t1,9.50\n", "wrong-t2,t2,9.50\n");
-        runCommand(0, "pay", writePayroll("expense-t2,t2,1.20\n"));
-        assertRefusal("fixed-t1,t1,9.50\nfixed-t2,t2,9.50\n", "wrong-t1");
+    private void checkNextPeriodAfterLinkedCorrection() throws IOException {
+        cancelRun("c", "wrong-c0,c0,9.50\n", "wrong-c1,c1,9.50\nwrong-c2,c2,9.50\nwrong-c3,c3,9.50\n");
+        Path path = Path.of(writePayroll("wrong-c1,repair-c1,c1,9.50\n"));
+        Files.writeString(path, "replaces," + Files.readString(path));
+        runCommand(0, "pay", path.toString(), "--corrects=c");
+        runCommand(0, "pay", writePayroll("next-c0,c0,9.50\nnext-c1,c1,9.50\n"));
+    }
+
+    private void checkNextPeriodAfterUncorrectedRun() throws IOException {
+        cancelRun("d", "wrong-d1,d1,9.50\n", "wrong-d2,d2,9.50\n");
+        assertOneQuestion("d");
+    }
+
+    private void checkCorrectionBeforeCancellation() throws IOException {
+        runCommand(0, "pay", writePayroll("fixed-f2,f2,9.75\n"));
+        cancelRun("f", "wrong-f1,f1,9.50\n", "wrong-f2,f2,9.50\n");
+        assertOneQuestion("f");
+    }
+
+    /** The next period's file is refused with both answers, and the period after it needs no option. */
+    private void assertOneQuestion(String runId) throws IOException {
+        String rows = "next-%1$s1,%1$s1,9.50\nnext-%1$s2,%1$s2,9.50\n".formatted(runId);
+        assertThat(runCommand(5, "pay", writePayroll(rows)).errorOutput())
+                .contains("--corrects " + runId, "--close-run " + runId)
+                .doesNotContain("Remove the row");
+        assertThat(runCommand(0, "pay", writePayroll(rows), "--close-run=" + runId)
+                        .output())
+                .contains("2 new");
+        assertThat(runCommand(0, "pay", writePayroll(rows.replace("next", "later")))
+                        .output())
+                .contains("2 new");
+    }
+
+    private void checkCorrectionWithExactlyStoppedWages() throws IOException {
+        cancelRun("g", "wrong-g1,g1,9.50\n", "wrong-g2,g2,9.50\nwrong-g3,g3,9.50\n");
+        String rows = "fixed-g2,g2,9.50\nfixed-g3,g3,9.50\n";
+        runCommand(0, "pay", writePayroll(rows), "--pay-run=fixed-g");
+        assertRefusal(rows + "fixed-g1,g1,9.50\n", "wrong-g1", "--pay-run=fixed-g", "--add-rows");
+        runCommand(0, "pay", writePayroll("next-g1,g1,9.50\nnext-g2,g2,9.50\n"));
+    }
+
+    private void checkUndeclaredCorrection() throws IOException {
+        cancelRun("h", "wrong-h1,h1,9.50\n", "wrong-h2,h2,9.50\n");
+        String rows = "fixed-h2,h2,9.75\n";
+        assertThat(runCommand(0, "pay", writePayroll(rows)).errorOutput())
+                .contains("repeat the command with --corrects h");
+        assertRefusal(rows + "fixed-h1,h1,9.75\n", "wrong-h1", "--corrects=h");
+        assertRefusal(rows + "fixed-h1,h1,9.50\n", "wrong-h1");
+        runCommand(0, "pay", writePayroll(rows), "--corrects=h");
+        runCommand(0, "pay", writePayroll("next-h1,h1,9.50\n"));
+        assertRefusal("fixed-h1,h1,9.50\n", "wrong-h1", "--corrects=h");
+    }
+
+    private void checkCancelledCorrection() throws IOException {
+        cancelRun("i", "wrong-i1,i1,9.50\n", "wrong-i2,i2,9.50\n");
+        runCommand(0, "pay", writePayroll("second-i2,i2,9.75\n"), "--pay-run=second-i", "--corrects=i", "--wait");
+        runCommand(4, "pay-run", "cancel", "second-i", "--reason=test", "--yes");
+        assertRefusal("third-i1,i1,9.50\n", "wrong-i1");
+        assertRefusal("third-i1,i1,9.50\n", "wrong-i1", "--corrects=second-i");
+        runCommand(0, "pay", writePayroll("third-i3,i3,9.50\n"), "--pay-run=third-i", "--corrects=second-i");
+        runCommand(0, "pay", writePayroll("next-i1,i1,9.50\nnext-i2,i2,9.75\n"));
+    }
+
+    private void checkCorrectionAfterNextPeriod() throws IOException {
+        cancelRun("j", "wrong-j1,j1,9.50\n", "wrong-j2,j2,9.50\n");
+        runCommand(0, "pay", writePayroll("next-j1,j1,9.50\nnext-j2,j2,9.50\n"), "--allow-repeated-wages");
+        assertRefusal("fixed-j1,j1,9.50\nfixed-j2,j2,9.50\n", "wrong-j1");
+    }
+
+    private void checkUncancelledRunId() throws IOException {
+        runCommand(0, "pay", writePayroll("first-k1,k1,9.50\n"), "--pay-run=k");
+        String path = writePayroll("fixed-k1,k1,9.50\n");
+        runCommand(5, "pay", path, "--corrects=k");
+        runCommand(5, "pay", path, "--close-run=mistyped");
+        runCommand(2, "pay", path, "--corrects=k", "--close-run=k");
+        assertThat(client.openSession().findPayout("fixed-k1", "k1")).isEmpty();
     }
 
     private void checkRepaidRowCancelledByKey() throws IOException {
@@ -131,7 +209,7 @@ class CorrectedFileIT extends AbstractCommandTest {
     private void checkTooLateRowWithLaterPayouts() throws IOException {
         cancelRunBeforeExpenses();
         assertRefusal("fixed-t1,t1,9.50\nfixed-t2,t2,9.75\n", "wrong-t1");
-        runCommand(0, "pay", writePayroll("fixed-t2,t2,9.75\n"));
+        runCommand(0, "pay", writePayroll("fixed-t2,t2,9.75\n"), "--corrects=t");
         runCommand(0, "pay", writePayroll("next-t1,t1,9.50\nnext-t2,t2,9.75\n"));
     }
 
@@ -156,7 +234,7 @@ class CorrectedFileIT extends AbstractCommandTest {
 
     private void submitExpenses(String accountId) {
         client.openSession()
-                .submitPayouts(IntStream.range(0, 40)
+                .submitPayouts(IntStream.range(0, 120)
                         .mapToObj(index ->
                                 createRequest(accountId, "expense-%s-%d".formatted(accountId, index), 100, null))
                         .toList())
@@ -167,11 +245,8 @@ class CorrectedFileIT extends AbstractCommandTest {
         replaceOneOfThreeStoppedRows();
         assertThat(runCommand(5, "pay", writePayroll("fixed-u1,u1,9.50\nfixed-u2,u2,9.50\n"))
                         .errorOutput())
-                .contains(
-                        "what the key repair-u1 has paid",
-                        "replaces a payout of the cancelled pay run u",
-                        "next period")
-                .doesNotContain("has not stopped it");
+                .contains("what the key repair-u1 has paid", "--close-run u")
+                .doesNotContain("Remove the row");
     }
 
     private void replaceOneOfThreeStoppedRows() throws IOException {
@@ -185,6 +260,7 @@ class CorrectedFileIT extends AbstractCommandTest {
         // An attempt submits only these rows while the shard of a1 is down.
         runCommand(0, "pay", writePayroll(stoppedRows));
         assertRefusal(stoppedRows + "fixed-a1,a1,9.50\n", "wrong-a1");
+        runCommand(0, "pay", writePayroll(stoppedRows), "--corrects=a");
 
         String nextRows = "next-a2,a2,9.50\nnext-a3,a3,9.50\n";
         runCommand(0, "pay", writePayroll(nextRows));
@@ -268,6 +344,8 @@ class CorrectedFileIT extends AbstractCommandTest {
         runCommand(0, "pay", writePayroll(String.join("", rows.subList(0, 800))));
         assertRefusal("fixed-m,m,9.50\n", "wrong-m");
         runCommand(0, "pay", writePayroll(String.join("", rows.subList(800, 1_200))));
+        assertRefusal("fixed-m,m,9.50\n", "wrong-m");
+        runCommand(0, "pay", writePayroll(String.join("", rows.subList(1_200, 2_000))), "--corrects=m");
         runCommand(0, "pay", writePayroll("next-m,m,9.50\n"));
     }
 
@@ -280,7 +358,7 @@ class CorrectedFileIT extends AbstractCommandTest {
 
     private void checkCancellationsInTwoPeriods() throws IOException {
         cancelRun("january-q", "january-q1,q1,9.50\n", "january-q2,q2,9.50\n");
-        runCommand(0, "pay", writePayroll("fixed-january-q2,q2,9.50\n"));
+        runCommand(0, "pay", writePayroll("fixed-january-q2,q2,9.50\n"), "--pay-run=fixed-january-q");
         cancelRun("february-q", "february-q3,q3,9.50\n", "february-q1,q1,9.50\nfebruary-q2,q2,9.50\n");
         runCommand(0, "pay", writePayroll("fixed-february-q1,q1,9.50\nfixed-february-q2,q2,9.50\n"));
     }
@@ -330,8 +408,10 @@ class CorrectedFileIT extends AbstractCommandTest {
         }
     }
 
-    private void assertRefusal(String rows, String paidKey) throws IOException {
-        assertThat(runCommand(5, "pay", writePayroll(rows)).errorOutput())
+    private void assertRefusal(String rows, String paidKey, String... options) throws IOException {
+        String[] arguments = Stream.concat(Stream.of("pay", writePayroll(rows)), Stream.of(options))
+                .toArray(String[]::new);
+        assertThat(runCommand(5, arguments).errorOutput())
                 .contains("what the key " + paidKey + " has paid", "error: 1 of ");
     }
 

@@ -102,7 +102,9 @@ class InputRulesIT extends AbstractCommandTest {
 
         assertThat(runCommand(5, "pay", writeKeylessPayroll(allRows), "--pay-run=corrected")
                         .errorOutput())
-                .contains("row 1202: its key corrected:late would pay again what the key wrong:late has paid")
+                .contains(
+                        "row 1202: does this file correct the cancelled pay run wrong?",
+                        "its key corrected:late would pay again what the key wrong:late has paid")
                 .contains("1 of 1,201 rows are invalid");
         runCommand(0, "pay", writeKeylessPayroll(stoppedRows), "--pay-run=corrected");
         assertThat(runCommand(
@@ -121,6 +123,8 @@ class InputRulesIT extends AbstractCommandTest {
         runCommand(4, "pay-run", "cancel", "sent", "--reason=test", "--yes");
         runCommand(5, "pay", path, "--pay-run=again");
         runCommand(0, "pay", path, "--pay-run=again", "--allow-repeated-wages");
+        runCommand(5, "pay", path, "--pay-run=later");
+        runCommand(0, "pay", path, "--pay-run=again", "--close-run=sent");
         runCommand(0, "pay", path, "--pay-run=later");
     }
 

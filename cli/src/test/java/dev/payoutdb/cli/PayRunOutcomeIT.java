@@ -56,7 +56,7 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         CommandRun run = runCommand("pay", writeOneRow(correctedKey, accountId), "--retry-timeout=2");
 
         assertThat(client.openSession().findPayout(correctedKey, accountId)).isEmpty();
-        assertThat(run.expectExit(5).errorOutput()).contains("the cancellation of the pay run wrong");
+        assertThat(run.expectExit(5).errorOutput()).contains("the cancelled pay run wrong");
     }
 
     private static String findName(String prefix, Predicate<String> condition) {

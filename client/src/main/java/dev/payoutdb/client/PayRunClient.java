@@ -102,4 +102,19 @@ public final class PayRunClient {
                 tokens,
                 PayRun.class);
     }
+
+    /**
+     * Records that this cancelled run needs no further corrected file, so that {@code payoutdb pay} takes equal rows for new wages.
+     *
+     * @param correctedBy the pay run of the corrected file, or null if there is none
+     */
+    public PayRun closePayRun(@Nullable String correctedBy) {
+        return executor.execute(
+                new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        path + "/close",
+                        correctedBy == null ? Map.of() : Map.of("corrected_by", correctedBy)),
+                tokens,
+                PayRun.class);
+    }
 }

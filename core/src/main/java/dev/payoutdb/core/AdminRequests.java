@@ -16,6 +16,7 @@ public final class AdminRequests {
                 || request.hasListChanges()
                 || (request.hasPayRun()
                         && !request.getPayRun().hasCancel()
+                        && !request.getPayRun().hasClose()
                         && !request.getPayRun().hasUpdateManifest());
     }
 

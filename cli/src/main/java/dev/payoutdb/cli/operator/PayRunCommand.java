@@ -231,6 +231,8 @@ public final class PayRunCommand {
                         .limit(Math.min(run.countTooLate(), MAX_SHOWN_COUNT))
                         .toList()));
                 terminal.printLine("payoutdb pay-run export writes every payout with its cancellation_group.");
+                terminal.printLine("Pay a corrected file without these rows, under a new ID and with --corrects %s."
+                        .formatted(run.payRunId()));
             }
             if (run.cancelledEarlierCount() > 0) {
                 terminal.printLine(

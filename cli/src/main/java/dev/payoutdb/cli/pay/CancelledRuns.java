@@ -1,86 +1,73 @@
 package dev.payoutdb.cli.pay;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import dev.payoutdb.cli.support.CommandException;
+import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.PayoutLookup;
+import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.CancellationGroup;
+import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.Problem;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Finds the rows of a corrected file for which the cancellation of the earlier run was too late. They equal next month's wages, so
- * they are refused only while that run awaits its correction. It is thread-safe.
+ * Refuses the rows of a corrected file for which the cancellation of the earlier run was too late. They equal the next period's wages,
+ * so the operator states which of the two a file is, and the run's closure records that. It is thread-safe.
  */
 final class CancelledRuns {
-    /** It limits the check of a run whose cancellation stopped nothing, and is shorter than a weekly pay period. */
-    private static final Duration CORRECTION_PERIOD = Duration.ofDays(5);
+    /** What a pay run is to the file. */
+    private enum Relation {
+        /** The run is not cancelled, or is closed. */
+        UNRELATED,
+        /** The run is cancelled, and nobody has stated whether the file corrects it. */
+        UNKNOWN,
+        CORRECTED_BY_FILE
+    }
 
-    private static final int STOPPED_SAMPLE_COUNT = 1_000;
-    private static final int HISTORY_LENGTH = 8;
+    private static final String SHARD_UNAVAILABLE_CODE = "shard_unavailable";
 
-    private static final Duration UNDECIDED_RUN_TTL = Duration.ofSeconds(1);
+    private final PayrollOptions options;
+    private final Map<String, Optional<PayRun>> summariesByRunId = new ConcurrentHashMap<>();
 
-    /**
-     * A cancelled run that is not known to be corrected.
-     *
-     * @param isUndecided whether an unavailable shard may change the result, which is then cached only until {@code expiresAtNanos}
-     */
-    private record OpenRun(
-            PayRun summary,
-            boolean hasStoppedPayouts,
-            boolean hasOnlyKeyCancellations,
-            boolean isUndecided,
-            long expiresAtNanos) {}
-
-    /**
-     * {@code payout} pays a wage of the cancelled run {@code runId}. A replacement may be outside that run.
-     *
-     * @param isRunUndecided whether an unavailable shard is needed to decide if the run is corrected
-     */
-    record TooLatePayout(Payout payout, String runId, boolean isRunUndecided) {}
-
-    private final @Nullable String payRun;
-    private final Map<String, Optional<OpenRun>> openRunsById = new ConcurrentHashMap<>();
-
-    /** The uncorrected runs that have a cancelled payout to an account of the file. */
+    /** The runs of {@link Relation#UNKNOWN} that have a stopped payout to an account of the file. */
     private final Set<String> stoppedRunIds = ConcurrentHashMap.newKeySet();
 
-    /** The file's keys that pay an account's stopped wages of one amount, by the key of the newest of those. */
+    /** The file's keys that pay an account's stopped wages of one amount, by the lowest key of those. */
     private final Map<String, Set<String>> fileKeysByStoppedKey = new ConcurrentHashMap<>();
 
     /** The sorted hashes of the file's keys, which take 8 bytes for each row. */
     private volatile long[] fileKeyHashes = new long[0];
 
-    /** {@code payRun} is the run of the file, if it has one. */
-    CancelledRuns(@Nullable String payRun) {
-        this.payRun = payRun;
+    CancelledRuns(PayrollOptions options) {
+        this.options = options;
     }
 
     /** Sets the file's {@code keyCount} keys, which identify the payouts of its earlier attempts. Call it before the first check. */
@@ -95,94 +82,278 @@ final class CancelledRuns {
         return Hashing.farmHashFingerprint64().hashUnencodedChars(key).asLong();
     }
 
-    /**
-     * Returns the payout that {@code request} would repeat, or null. It throws if the payout's run cannot be read.
-     *
-     * @param newRequests the batch's new requests for the account, which include {@code request}
-     * @param history the account's newest payouts, newest first
-     */
-    @Nullable
-    TooLatePayout findRepeatedPayout(
-            PayoutdbClient client, PayoutRequest request, List<PayoutRequest> newRequests, List<Payout> history) {
-        List<PayoutChain> equalChains = PayoutChain.groupPayouts(history).stream()
-                .filter(chain -> chain.hasPayout(payout -> hasEqualAmount(payout, request)))
-                .toList();
-        Set<String> checkedRunIds = new HashSet<>();
-        for (PayoutChain chain : equalChains) {
-            boolean awaitsCorrection = false;
-            for (Payout payout : chain.payouts()) {
-                String runId = payout.payRunId();
-                Optional<OpenRun> run = runId == null || runId.equals(payRun)
-                        ? Optional.empty()
-                        : openRunsById.computeIfAbsent(runId, _ -> readOpenRun(client, runId));
-                if (run.isPresent()) {
-                    TooLatePayout tooLate = checkedRunIds.add(runId)
-                            ? findTooLatePayout(run.get(), request, newRequests, equalChains)
-                            : null;
-                    if (tooLate != null) {
-                        return tooLate;
-                    }
-                    awaitsCorrection |= run.get().hasStoppedPayouts();
+    /** Throws unless each run of {@code --corrects} and {@code --close-run} is cancelled, and has the payouts that the check needs. */
+    void verifyNamedRuns(Supplier<PayoutdbClient> clientFactory) {
+        for (String runId : Iterables.concat(options.correctedRunIds, options.closedRunIds)) {
+            try (PayoutdbClient client = clientFactory.get()) {
+                // Only a summary of all shards proves that the cancellation or a payout is missing.
+                PayRun run = findSummary(client, runId)
+                        .map(partial -> partial.cancellation() != null && !partial.mayOmitPayouts()
+                                ? partial
+                                : client.openSession().openPayRun(runId).getSummary())
+                        .filter(summary -> summary.cancellation() != null)
+                        .orElseThrow(() -> new CommandException(
+                                ExitCodes.INVALID_INPUT,
+                                "No cancelled pay run has the ID %s. Check the ID, or cancel that run first. Nothing was sent."
+                                        .formatted(runId)));
+                if (run.mayOmitPayouts() && options.correctedRunIds.contains(runId) && !options.allowsRepeatedWages) {
+                    throw new CommandException(
+                            ExitCodes.INVALID_INPUT,
+                            "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing."
+                                    .formatted(runId));
                 }
             }
-            // A wage of a later period ends the search. A chain whose original is not in history may be of any period.
-            Payout first = chain.payouts().getFirst();
-            if (!awaitsCorrection && first.replaces() == null && !isInFile(first) && chain.mayPayWorker()) {
-                return null;
-            }
         }
-        return null;
     }
 
-    /** Returns a payout that {@code run} has not stopped, if the file has more wages equal to {@code request} than it has stopped. */
-    private @Nullable TooLatePayout findTooLatePayout(
-            OpenRun run, PayoutRequest request, List<PayoutRequest> newRequests, List<PayoutChain> equalChains) {
-        String runId = run.summary().payRunId();
-        List<PayoutChain> runChains = equalChains.stream()
-                .filter(chain -> chain.hasPayout(payout -> runId.equals(payout.payRunId())))
+    /** Adds an error for each of the new rows that may repeat a wage of a cancelled run, or whose check lacks an answer. */
+    void checkRows(
+            PayoutdbClient client,
+            Collection<List<PayrollRow>> rowsByAccount,
+            Map<String, AccountKeys> keysByAccount,
+            Map<Long, Problem> errors) {
+        Map<String, List<String>> comparedKeys = new HashMap<>();
+        for (List<PayrollRow> rows : rowsByAccount) {
+            String accountId = rows.getFirst().request().accountId();
+            AccountKeys keys = requireNonNull(keysByAccount.get(accountId));
+            // The newest payouts cover a run that release 0.4.0 cancelled, or whose cancellation has not finished on
+            // this shard.
+            Stream<String> newestKeys = requireNonNull(keys.idempotencyKeys()).stream()
+                    .limit(EarlierPayments.SHORT_HISTORY_LENGTH + 2L * rows.size());
+            comparedKeys.put(
+                    accountId,
+                    Stream.concat(newestKeys, keys.cancelledRunKeys().stream())
+                            .distinct()
+                            .toList());
+        }
+        try {
+            Map<String, List<Payout>> histories = readPayouts(client, comparedKeys);
+            Set<Integer> answeringShards = histories.values().stream()
+                    .flatMap(List::stream)
+                    .filter(payout -> payout.payRunId() != null)
+                    .map(payout -> payout.commit().shard())
+                    .collect(Collectors.toSet());
+            summariesByRunId
+                    .values()
+                    .removeIf(summary -> summary.isPresent()
+                            && !Collections.disjoint(summary.get().unavailableShards(), answeringShards));
+            for (List<PayrollRow> rows : rowsByAccount) {
+                String accountId = rows.getFirst().request().accountId();
+                try {
+                    checkAccount(
+                            client,
+                            rows,
+                            requireNonNull(histories.get(accountId)),
+                            requireNonNull(keysByAccount.get(accountId)).cancelledRunKeys(),
+                            errors);
+                } catch (PayoutdbException error) {
+                    if (!error.getProblem().code().equals(SHARD_UNAVAILABLE_CODE)) {
+                        throw error;
+                    }
+                    rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+                }
+            }
+        } catch (PayoutdbException error) {
+            Iterables.concat(rowsByAccount).forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+        }
+    }
+
+    private void checkAccount(
+            PayoutdbClient client,
+            List<PayrollRow> rows,
+            List<Payout> history,
+            List<String> cancelledRunKeys,
+            Map<Long, Problem> errors) {
+        List<PayoutRequest> requests = rows.stream().map(PayrollRow::request).toList();
+        List<PayoutChain> chains = PayoutChain.groupPayouts(history);
+        List<String> runIds = chains.stream()
+                .filter(chain -> chain.hasPayout(payout -> cancelledRunKeys.contains(payout.idempotencyKey())
+                        || options.correctedRunIds.contains(payout.payRunId())
+                        || requests.stream().anyMatch(request -> hasEqualAmount(payout, request))))
+                .flatMap(chain -> chain.payouts().stream())
+                .flatMap(payout -> Stream.ofNullable(payout.payRunId()))
+                .filter(runId -> !runId.equals(options.payRun))
+                .distinct()
                 .toList();
+        for (String runId : runIds) {
+            Relation relation =
+                    readRelation(client, runId, history.getFirst().commit().shard(), new HashSet<>());
+            if (relation == Relation.UNRELATED) {
+                continue;
+            }
+            List<PayoutChain> runChains = chains.stream()
+                    .filter(chain -> chain.hasPayout(payout -> runId.equals(payout.payRunId())))
+                    .map(chain -> chain.payouts().getLast().replacedBy() == null
+                            ? chain
+                            : PayoutChain.readChain(client, chain.payouts().getFirst()))
+                    .toList();
+            if (relation == Relation.UNKNOWN && runChains.stream().anyMatch(CancelledRuns::isChainStopped)) {
+                stoppedRunIds.add(runId);
+            }
+            for (PayrollRow row : rows) {
+                // A correction may change the amount. If no wage of the account was stopped, the row can only be one
+                // that was too late.
+                boolean matchesAnyAmount = relation == Relation.CORRECTED_BY_FILE
+                        && runChains.stream().noneMatch(CancelledRuns::isChainStopped);
+                List<PayoutChain> matchingChains = runChains.stream()
+                        .filter(chain ->
+                                matchesAnyAmount || chain.hasPayout(payout -> hasEqualAmount(payout, row.request())))
+                        .toList();
+                findTooLatePayout(runId, row.request(), requests, matchingChains, chains)
+                        .ifPresent(payout ->
+                                errors.putIfAbsent(row.rowNumber(), createRefusal(row, payout, runId, relation)));
+            }
+        }
+    }
+
+    /** Throws unless {@code shard}, which has the account, has answered for the run. Any other shard may be unavailable. */
+    private Relation readRelation(PayoutdbClient client, String runId, int shard, Set<String> visitedRunIds) {
+        if (options.correctedRunIds.contains(runId) || runId.equals(options.payRun)) {
+            return Relation.CORRECTED_BY_FILE;
+        }
+        if (options.closedRunIds.contains(runId)) {
+            return Relation.UNRELATED;
+        }
+        PayRun run = findSummary(client, runId).orElse(null);
+        if (run == null) {
+            return Relation.UNKNOWN;
+        }
+        if (run.unavailableShards().contains(shard)) {
+            throw PayoutdbException.create(new Problem(
+                    503,
+                    SHARD_UNAVAILABLE_CODE,
+                    "Shard %d has not answered whether the pay run %s is cancelled.".formatted(shard, runId),
+                    Outcome.NOT_COMMITTED,
+                    null,
+                    null));
+        }
+        if (run.cancellation() == null) {
+            return Relation.UNRELATED;
+        }
+        // The last closure decides. If its corrected file was cancelled in turn, the next correction is one of both
+        // runs.
+        Relation relation = Relation.UNKNOWN;
+        for (PayRun.Closure closure : visitedRunIds.add(runId) ? run.closures() : List.<PayRun.Closure>of()) {
+            relation = closure.correctedBy() == null
+                    ? Relation.UNRELATED
+                    : readRelation(client, closure.correctedBy(), shard, visitedRunIds);
+            if (relation == Relation.CORRECTED_BY_FILE) {
+                break;
+            }
+        }
+        return relation;
+    }
+
+    private Optional<PayRun> findSummary(PayoutdbClient client, String runId) {
+        return summariesByRunId.computeIfAbsent(runId, _ -> {
+            try {
+                return Optional.of(client.openSession().openPayRun(runId).getPartialSummary());
+            } catch (PayoutdbException.NotFoundException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    /**
+     * Returns a payout of {@code runChains} that was not stopped, if the file has more wages equal to {@code request} than were stopped.
+     *
+     * @param newRequests the batch's new requests for the account, which include {@code request}
+     */
+    private Optional<Payout> findTooLatePayout(
+            String runId,
+            PayoutRequest request,
+            List<PayoutRequest> newRequests,
+            List<PayoutChain> runChains,
+            List<PayoutChain> accountChains) {
+        Optional<Payout> tooLatePayout = runChains.stream()
+                .flatMap(PayoutChain::streamEffectivePayouts)
+                .filter(payout -> !isStopped(payout))
+                .findFirst();
         // The stopped replacement of an earlier run's wage is repeated with replaces, so it accounts for no new row.
-        List<Payout> stoppedPayouts = runChains.stream()
-                .filter(chain -> chain.streamEffectivePayouts().allMatch(CancelledRuns::isStopped))
+        List<String> stoppedKeys = runChains.stream()
+                .filter(CancelledRuns::isChainStopped)
                 // A chain accounts for one row, so its replaced amounts do not count.
                 .filter(chain -> hasEqualAmount(chain.payouts().getLast(), request))
                 .map(chain -> chain.payouts().getFirst())
                 .filter(payout -> runId.equals(payout.payRunId()))
+                .map(Payout::idempotencyKey)
                 .toList();
-        if (stoppedPayouts.size() == runChains.size()) {
-            return null;
+        if (tooLatePayout.isEmpty() || stoppedKeys.isEmpty()) {
+            return tooLatePayout;
         }
-        if (!stoppedPayouts.isEmpty()) {
-            // The equal wages may be spread over batches and attempts.
-            Set<String> fileKeys = fileKeysByStoppedKey.computeIfAbsent(
-                    stoppedPayouts.getFirst().idempotencyKey(), _ -> ConcurrentHashMap.newKeySet());
-            newRequests.stream()
-                    .filter(other -> other.amountMinor() == request.amountMinor()
-                            && other.currency().equals(request.currency()))
-                    .forEach(other -> fileKeys.add(other.idempotencyKey()));
-            equalChains.stream()
-                    .filter(chain -> !runChains.contains(chain) && chain.mayPayWorker())
-                    .map(chain -> chain.payouts().getFirst())
-                    .filter(payout -> payout.replaces() == null && isInFile(payout))
-                    .forEach(payout -> fileKeys.add(payout.idempotencyKey()));
-            if (fileKeys.size() <= stoppedPayouts.size()) {
-                return null;
-            }
-        }
-        // A row that was cancelled by key may be that of a worker who has left, and is never paid again.
-        boolean hasNoTimeLimit =
-                run.hasStoppedPayouts() && (!run.hasOnlyKeyCancellations() || stoppedRunIds.contains(runId));
-        return runChains.stream()
-                .flatMap(PayoutChain::streamEffectivePayouts)
-                .filter(payout -> !isStopped(payout))
-                .filter(payout -> hasNoTimeLimit || isRecent(payout))
-                .findFirst()
-                .map(payout -> new TooLatePayout(payout, runId, run.isUndecided() && !isRecent(payout)))
-                .orElse(null);
+        // The equal wages may be spread over batches and attempts.
+        Set<String> fileKeys =
+                fileKeysByStoppedKey.computeIfAbsent(Collections.min(stoppedKeys), _ -> ConcurrentHashMap.newKeySet());
+        newRequests.stream()
+                .filter(other -> other.amountMinor() == request.amountMinor()
+                        && other.currency().equals(request.currency()))
+                .forEach(other -> fileKeys.add(other.idempotencyKey()));
+        accountChains.stream()
+                .filter(chain -> chain.mayPayWorker() && !chain.hasPayout(payout -> runId.equals(payout.payRunId())))
+                .map(chain -> chain.payouts().getFirst())
+                .filter(payout -> payout.replaces() == null && hasEqualAmount(payout, request) && isInFile(payout))
+                .forEach(payout -> fileKeys.add(payout.idempotencyKey()));
+        return tooLatePayout.filter(_ -> fileKeys.size() > stoppedKeys.size());
     }
 
-    private static boolean isRecent(Payout payout) {
-        return payout.createdAt().plus(CORRECTION_PERIOD).isAfter(Instant.now());
+    private static Problem createRefusal(PayrollRow row, Payout payout, String runId, Relation relation) {
+        String repetition = EarlierPayments.describeRepetition(
+                row.request().idempotencyKey(), payout.idempotencyKey(), EarlierPayments.hasFailed(payout));
+        boolean isUndecided = runId.equals(payout.payRunId())
+                && (payout.state() == PayoutState.PENDING || payout.state() == PayoutState.UNCERTAIN);
+        String format = relation == Relation.UNKNOWN
+                ? "does this file correct the cancelled pay run %2$s? If so, %1$s Then leave such rows out, and pass --corrects %2$s. If they are new wages, pass --close-run %2$s, or --allow-repeated-wages if that run's corrected file is still to come."
+                : isUndecided
+                        ? "its wage in the cancelled pay run %2$s may still be paid, or be stopped. Repeat pay-run cancel %2$s until no row is undecided."
+                        : "%s That is a wage of the cancelled pay run %s, which this file corrects. Remove the row. If it is a further amount, pay it in another run.";
+        return EarlierPayments.createRefusal(format.formatted(repetition, runId));
+    }
+
+    /** Records the operator's statements once every row is committed. A failure only makes the next file ask again. */
+    void closeRuns(Supplier<PayoutdbClient> clientFactory, Payroll payroll, Terminal terminal) {
+        for (String runId : Iterables.concat(options.correctedRunIds, options.closedRunIds, stoppedRunIds)) {
+            try (PayoutdbClient client = clientFactory.get()) {
+                PayRunClient run = client.openSession().openPayRun(runId);
+                if (!stoppedRunIds.contains(runId) || hasExactlyStoppedWages(payroll, run)) {
+                    run.closePayRun(options.closedRunIds.contains(runId) ? null : options.payRun);
+                    terminal.printNote(
+                            "note: The cancelled pay run %s is closed. Equal rows of later runs are paid as new wages."
+                                    .formatted(runId));
+                } else if (run.getPartialSummary().countTooLate() > 0) {
+                    terminal.printNote(
+                            "note: If this file completes the correction of the cancelled pay run %1$s, repeat the command with --corrects %1$s. Otherwise pay asks when a file equals what that run has paid."
+                                    .formatted(runId));
+                }
+            } catch (PayoutdbException error) {
+                terminal.printNote(
+                        "warning: The cancelled pay run %s may not be closed, so pay may ask about it again (%s)."
+                                .formatted(runId, error.getProblem().code()));
+            }
+        }
+    }
+
+    /** Returns whether the file's run pays every unpaid row of {@code run} with its amount, and nothing else. That needs no statement. */
+    private boolean hasExactlyStoppedWages(Payroll payroll, PayRunClient run) {
+        PayRun summary = run.getPartialSummary();
+        if (options.payRun == null
+                || !summary.cancelled()
+                || summary.stoppedCount() != payroll.getRowCount()
+                || summary.cancelledEarlierCount() + summary.undecidedCount() + summary.missingCount() > 0) {
+            return false;
+        }
+        long stoppedHashSum = run.listPayouts(PayoutState.CANCELLED).stream()
+                .filter(payout -> payout.cancellationGroup() == CancellationGroup.STOPPED)
+                .mapToLong(payout -> hashWage(payout.accountId(), payout.amountMinor(), payout.currency()))
+                .sum();
+        return stoppedHashSum
+                == payroll.streamRows()
+                        .map(PayrollRow::request)
+                        .mapToLong(request -> hashWage(request.accountId(), request.amountMinor(), request.currency()))
+                        .sum();
+    }
+
+    private static long hashWage(String accountId, long amountMinor, String currency) {
+        return hashKey(amountMinor + " " + currency + " " + accountId);
     }
 
     private static boolean hasEqualAmount(Payout payout, PayoutRequest request) {
@@ -190,38 +361,9 @@ final class CancelledRuns {
                 && payout.currency().equals(request.currency());
     }
 
-    /** Records the uncorrected runs that have a cancelled payout in {@code history}. It throws if such a run cannot be read. */
-    void recordStoppedRuns(PayoutdbClient client, List<Payout> history) {
-        for (Payout payout : history) {
-            String runId = payout.payRunId();
-            if (payout.state() == PayoutState.CANCELLED
-                    && runId != null
-                    && !runId.equals(payRun)
-                    && openRunsById
-                            .computeIfAbsent(runId, _ -> readOpenRun(client, runId))
-                            .filter(OpenRun::hasStoppedPayouts)
-                            .isPresent()) {
-                stoppedRunIds.add(runId);
-            }
-        }
-    }
-
-    /** Makes the next check read again the runs that an unavailable shard has left undecided. */
-    void evictUndecidedRuns() {
-        long nowNanos = System.nanoTime();
-        openRunsById
-                .values()
-                .removeIf(run -> run.isPresent()
-                        && run.get().isUndecided()
-                        && nowNanos - run.get().expiresAtNanos() > 0);
-    }
-
-    boolean hasStoppedRun() {
-        return !stoppedRunIds.isEmpty();
-    }
-
     /** Returns each account's payouts in the order of its keys. It needs only the accounts' shards, and throws without one. */
-    static Map<String, List<Payout>> readPayouts(PayoutdbClient client, Map<String, List<String>> keysByAccount) {
+    private static Map<String, List<Payout>> readPayouts(
+            PayoutdbClient client, Map<String, List<String>> keysByAccount) {
         List<String> keys =
                 keysByAccount.values().stream().flatMap(List::stream).toList();
         Iterator<Result> results = PayoutLookup.lookUpPayouts(client, keys).iterator();
@@ -242,7 +384,7 @@ final class CancelledRuns {
 
     /** Returns whether {@code payout} has the file's run or one of its keys. */
     private boolean isInFile(Payout payout) {
-        return (payRun != null && payRun.equals(payout.payRunId()))
+        return (options.payRun != null && options.payRun.equals(payout.payRunId()))
                 || Arrays.binarySearch(fileKeyHashes, hashKey(payout.idempotencyKey())) >= 0;
     }
 
@@ -251,87 +393,7 @@ final class CancelledRuns {
         return !EarlierPayments.mayPayWorker(payout) || payout.cancellationGroup() == CancellationGroup.STOPPED;
     }
 
-    /** A run counts as corrected once most of its stopped accounts have a payout after the cancellation. That needs every shard. */
-    private Optional<OpenRun> readOpenRun(PayoutdbClient client, String runId) {
-        long startedAtNanos = System.nanoTime();
-        PayRunClient runClient = client.openSession().openPayRun(runId);
-        PayRun summary = runClient.getPartialSummary();
-        if (summary.cancellation() == null) {
-            return Optional.empty();
-        }
-        AtomicBoolean isSamplePartial = new AtomicBoolean();
-        IntConsumer onSkippedShard = _ -> isSamplePartial.set(true);
-        Map<String, Long> stoppedSample = sampleStoppedAccounts(runClient, CancellationGroup.STOPPED, onSkippedShard);
-        // Rows that were cancelled by key can prolong the check. They cannot end it, because they may be repaid singly.
-        Map<String, Long> stoppedVersionsByAccount = stoppedSample.isEmpty()
-                ? sampleStoppedAccounts(runClient, CancellationGroup.CANCELLED_EARLIER, onSkippedShard)
-                : stoppedSample;
-        List<String> accountIds = List.copyOf(stoppedVersionsByAccount.keySet());
-        List<AccountKeys> results =
-                client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, HISTORY_LENGTH);
-        Map<String, List<String>> keysByAccount = new LinkedHashMap<>();
-        for (int index = 0; index < results.size(); index++) {
-            if (results.get(index).error() != null) {
-                isSamplePartial.set(true);
-            }
-            keysByAccount.put(
-                    accountIds.get(index), requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
-        }
-        // The file's own payouts are no evidence of a correction, and may hide one.
-        List<List<Payout>> histories = readPayouts(client, keysByAccount).values().stream()
-                .map(history -> history.stream()
-                        .filter(payout -> runId.equals(payout.payRunId()) || !isInFile(payout))
-                        .toList())
-                .filter(history -> !history.isEmpty())
-                .toList();
-        long repaidCount = histories.stream()
-                .filter(history -> history.stream()
-                        .takeWhile(payout -> !runId.equals(payout.payRunId()))
-                        .filter(payout -> payout.commit().position()
-                                > requireNonNull(stoppedVersionsByAccount.get(payout.accountId())))
-                        .anyMatch(payout -> payout.state() == PayoutState.PAID
-                                || (payout.replacedBy() == null && EarlierPayments.mayPayWorker(payout))))
-                .count();
-        boolean isMajorityRepaid = 2 * repaidCount > histories.size();
-        // Stopped payouts concentrate on an unhealthy shard, so the other shards' accounts are no representative
-        // sample.
-        boolean isUndecided = isSamplePartial.get() && (isMajorityRepaid || stoppedSample.isEmpty());
-        if (isMajorityRepaid && !isUndecided && !stoppedSample.isEmpty()) {
-            return Optional.empty();
-        }
-        // The TTL grows by the duration of this read, so that repeated reads take at most half of the time.
-        long nowNanos = System.nanoTime();
-        long expiresAtNanos = nowNanos + (nowNanos - startedAtNanos) + UNDECIDED_RUN_TTL.toNanos();
-        boolean hasUnpaidAccounts = !accountIds.isEmpty() && !isMajorityRepaid;
-        return Optional.of(new OpenRun(
-                summary,
-                isUndecided || hasUnpaidAccounts,
-                stoppedSample.isEmpty() && !isUndecided,
-                isUndecided,
-                expiresAtNanos));
-    }
-
-    /**
-     * Returns the stopped accounts with the lowest hashes, each with the version of its first stopped payout. That sample is repeatable,
-     * and independent of the order of the rows.
-     */
-    private static Map<String, Long> sampleStoppedAccounts(
-            PayRunClient runClient, CancellationGroup group, IntConsumer onSkippedShard) {
-        TreeMap<Long, Payout> payoutsByAccountHash = new TreeMap<>();
-        runClient.listPayouts(PayoutState.CANCELLED).skipUnavailableShards(onSkippedShard).stream()
-                .filter(payout -> payout.cancellationGroup() == group)
-                .forEach(payout -> {
-                    payoutsByAccountHash.putIfAbsent(hashKey(payout.accountId()), payout);
-                    if (payoutsByAccountHash.size() > STOPPED_SAMPLE_COUNT) {
-                        payoutsByAccountHash.pollLastEntry();
-                    }
-                });
-        // A promotion raises the version of each ledger entry, possibly beyond the correction's position.
-        return payoutsByAccountHash.values().stream()
-                .collect(Collectors.toMap(
-                        Payout::accountId,
-                        payout -> payout.gap() == null
-                                ? payout.version()
-                                : payout.commit().position()));
+    private static boolean isChainStopped(PayoutChain chain) {
+        return chain.streamEffectivePayouts().allMatch(CancelledRuns::isStopped);
     }
 }

@@ -3,7 +3,6 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -31,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -51,7 +51,7 @@ final class EarlierPayments {
     private static final int HISTORY_LENGTH = 24;
 
     /** The same for a plain key after the sample, in a file that repeats no stored key. */
-    private static final int SHORT_HISTORY_LENGTH = 4;
+    static final int SHORT_HISTORY_LENGTH = 4;
 
     /** The first rows are compared with a longer history, which finds a rewritten file of years ago. */
     private static final int LONG_HISTORY_ROW_COUNT = 100;
@@ -59,17 +59,12 @@ final class EarlierPayments {
     /** This many fully checked rows of new accounts, and no known account, identify a first payroll. */
     private static final int MIN_NEW_ACCOUNT_ROW_COUNT = 100;
 
-    /** An account's newest payouts that are searched for a too-late wage, in a file that may correct a cancelled run. */
-    private static final int CORRECTION_HISTORY_LENGTH = 100;
-
-    /** A batch holds the histories of {@link #CORRECTION_HISTORY_LENGTH} payouts for this many accounts at a time. */
-    private static final int HISTORY_PARTITION_SIZE = 50;
-
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int LONG_HISTORY_LENGTH = 2_000;
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENT_BATCH_COUNT = 12;
     private static final String INVALID_ROW_CODE = "invalid_row";
+    private static final Set<String> ROUTER_REFUSAL_CODES = Set.of("overloaded", "credentials_unavailable");
 
     /** {@code row} is refused if the payout of {@code key} may pay its worker, and {@code refusal} returns a problem for it. */
     private record Candidate(
@@ -102,9 +97,13 @@ final class EarlierPayments {
         payRun = options.payRun;
         allowsSimilarKeys = options.allowsSimilarKeys;
         allowsRepeatedWages = options.allowsRepeatedWages;
-        cancelledRuns = new CancelledRuns(payRun);
+        cancelledRuns = new CancelledRuns(options);
         this.derivesKeys = derivesKeys;
         this.ignoredColumns = ignoredColumns;
+    }
+
+    CancelledRuns getCancelledRuns() {
+        return cancelledRuns;
     }
 
     void addRow(PayrollRow row) {
@@ -175,7 +174,7 @@ final class EarlierPayments {
         AtomicReference<@Nullable Problem> stopCause = new AtomicReference<>();
         Tasks.BatchProcessor<PayrollRow> checker = rows -> {
             Map<Long, Problem> errors = client == null ? Map.of() : checkRowsWithRetries(client, rows, retryTimeout);
-            errors.values().stream().filter(Problem::isUnanswered).findAny().ifPresent(stopCause::set);
+            findRouterError(rows, errors).ifPresent(stopCause::set);
             for (PayrollRow row : rows) {
                 Problem error = errors.get(row.rowNumber());
                 String cause = client == null
@@ -196,12 +195,21 @@ final class EarlierPayments {
         return stopCause.get();
     }
 
+    /** Returns an error of {@code rows} if a request got no reply, or the router has refused the check of every row. */
+    private static Optional<Problem> findRouterError(List<PayrollRow> rows, Map<Long, Problem> errors) {
+        boolean isRefused = errors.size() == rows.size()
+                && errors.values().stream().allMatch(error -> ROUTER_REFUSAL_CODES.contains(error.code()));
+        return errors.values().stream()
+                .filter(error -> isRefused || error.isUnanswered())
+                .findAny();
+    }
+
     /** Repeats an unanswered check for {@code retryTimeout}. The first retry is immediate, because the client then prefers another router. */
     private Map<Long, Problem> checkRowsWithRetries(PayoutdbClient client, List<PayrollRow> rows, Duration retryTimeout)
             throws InterruptedException {
         Map<Long, Problem> errors = checkRows(client, rows);
         long startedAtNanos = System.nanoTime();
-        for (int retryCount = 0; errors.values().stream().anyMatch(Problem::isUnanswered); retryCount++) {
+        for (int retryCount = 0; findRouterError(rows, errors).isPresent(); retryCount++) {
             if (retryCount > 0) {
                 if (System.nanoTime() - startedAtNanos >= retryTimeout.toNanos()) {
                     break;
@@ -219,7 +227,9 @@ final class EarlierPayments {
         List<PayrollRow> uncheckedRows = selectUncheckedRows(rows);
         List<PayrollRow> comparedRows =
                 uncheckedRows.stream().filter(EarlierPayments::needsHistory).toList();
-        Map<String, List<String>> histories = readHistories(client, comparedRows, this::selectHistoryLength, errors);
+        Map<String, AccountKeys> keysByAccount = readHistories(client, comparedRows, errors);
+        Map<String, List<String>> histories =
+                Maps.transformValues(keysByAccount, keys -> requireNonNull(keys.idempotencyKeys()));
         List<PayrollRow> newRows = new ArrayList<>();
         for (PayrollRow row : comparedRows) {
             List<String> history = histories.get(row.request().accountId());
@@ -230,7 +240,7 @@ final class EarlierPayments {
             }
         }
         if (!allowsRepeatedWages) {
-            compareCancelledRuns(client, newRows, histories, errors);
+            cancelledRuns.checkRows(client, groupByAccount(newRows), keysByAccount, errors);
         }
         Map<Long, Problem> spellingErrors = new HashMap<>();
         List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories, spellingErrors);
@@ -303,14 +313,11 @@ final class EarlierPayments {
     }
 
     /** Returns the newest keys of each account of {@code rows}. The rows of an account that cannot be read get an error instead. */
-    private Map<String, List<String>> readHistories(
-            PayoutdbClient client,
-            List<PayrollRow> rows,
-            Function<List<PayrollRow>, Integer> lengthSelector,
-            Map<Long, Problem> errors) {
-        Map<String, List<String>> histories = new HashMap<>();
+    private Map<String, AccountKeys> readHistories(
+            PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
+        Map<String, AccountKeys> histories = new HashMap<>();
         groupByAccount(rows).stream()
-                .collect(Collectors.groupingBy(lengthSelector))
+                .collect(Collectors.groupingBy(this::selectHistoryLength))
                 .forEach((length, accounts) -> {
                     List<String> accountIds = accounts.stream()
                             .map(accountRows -> accountRows.getFirst().request().accountId())
@@ -321,7 +328,7 @@ final class EarlierPayments {
                         if (error == null || PayoutLookup.isAbsence(error)) {
                             histories.put(
                                     accountIds.get(index),
-                                    requireNonNullElse(results.get(index).idempotencyKeys(), List.of()));
+                                    error == null ? results.get(index) : new AccountKeys(List.of(), List.of(), null));
                         } else {
                             accounts.get(index).forEach(row -> errors.put(row.rowNumber(), error));
                         }
@@ -347,72 +354,7 @@ final class EarlierPayments {
         try {
             return client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, limit);
         } catch (PayoutdbException error) {
-            return Collections.nCopies(accountIds.size(), new AccountKeys(null, error.getProblem()));
-        }
-    }
-
-    private void compareCancelledRuns(
-            PayoutdbClient client,
-            List<PayrollRow> rows,
-            Map<String, List<String>> histories,
-            Map<Long, Problem> errors) {
-        Collection<List<PayrollRow>> accounts = groupByAccount(rows);
-        Map<String, List<String>> keysByAccount = new HashMap<>();
-        for (List<PayrollRow> accountRows : accounts) {
-            String accountId = accountRows.getFirst().request().accountId();
-            keysByAccount.put(
-                    accountId,
-                    requireNonNull(histories.get(accountId)).stream()
-                            .limit(SHORT_HISTORY_LENGTH + 2L * accountRows.size())
-                            .toList());
-        }
-        cancelledRuns.evictUndecidedRuns();
-        try {
-            Map<String, List<Payout>> payoutsByAccount = CancelledRuns.readPayouts(client, keysByAccount);
-            payoutsByAccount.values().forEach(history -> cancelledRuns.recordStoppedRuns(client, history));
-            List<PayrollRow> uncoveredRows = new ArrayList<>();
-            for (List<PayrollRow> accountRows : accounts) {
-                List<Payout> history = payoutsByAccount.getOrDefault(
-                        accountRows.getFirst().request().accountId(), List.of());
-                if (history.size() >= SHORT_HISTORY_LENGTH + 2 * accountRows.size() && cancelledRuns.hasStoppedRun()) {
-                    uncoveredRows.addAll(accountRows);
-                } else {
-                    compareAccountRows(client, accountRows, history, errors);
-                }
-            }
-            Map<String, List<String>> longHistories = readHistories(
-                    client,
-                    uncoveredRows,
-                    accountRows -> Math.min(CORRECTION_HISTORY_LENGTH + 2 * accountRows.size(), Listing.MAX_PAGE_SIZE),
-                    errors);
-            Map<String, List<PayrollRow>> rowsByAccount = uncoveredRows.stream()
-                    .collect(Collectors.groupingBy(row -> row.request().accountId()));
-            for (List<String> accountIds : Iterables.partition(longHistories.keySet(), HISTORY_PARTITION_SIZE)) {
-                CancelledRuns.readPayouts(
-                                client,
-                                Maps.toMap(accountIds, accountId -> requireNonNull(longHistories.get(accountId))))
-                        .forEach((accountId, history) -> compareAccountRows(
-                                client, requireNonNull(rowsByAccount.get(accountId)), history, errors));
-            }
-        } catch (PayoutdbException error) {
-            rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
-        }
-    }
-
-    /** Adds an error for each of one account's {@code rows} that may repeat a too-late payout in its {@code history}. */
-    private void compareAccountRows(
-            PayoutdbClient client, List<PayrollRow> rows, List<Payout> history, Map<Long, Problem> errors) {
-        List<PayoutRequest> requests = rows.stream().map(PayrollRow::request).toList();
-        for (PayrollRow row : rows) {
-            CancelledRuns.TooLatePayout payout =
-                    cancelledRuns.findRepeatedPayout(client, row.request(), requests, history);
-            if (payout != null) {
-                errors.put(
-                        row.rowNumber(),
-                        payout.isRunUndecided()
-                                ? createUndecidedRunError(payout)
-                                : createCancelledRunRefusal(row, payout));
-            }
+            return Collections.nCopies(accountIds.size(), new AccountKeys(null, List.of(), error.getProblem()));
         }
     }
 
@@ -566,25 +508,6 @@ final class EarlierPayments {
                         + " Restore the earlier key, or remove the row. If it is another wage, pass --allow-similar-keys.");
     }
 
-    private static Problem createCancelledRunRefusal(PayrollRow row, CancelledRuns.TooLatePayout tooLate) {
-        Payout payout = tooLate.payout();
-        String advice = payout.replaces() == null
-                ? " That has the same account and amount, and the cancellation of the pay run %s has not stopped it. Remove the row. If it is another wage, pass --allow-repeated-wages."
-                        .formatted(tooLate.runId())
-                : " That replaces a payout of the cancelled pay run %s, or is a replacement in it, for the same account and amount. If the row is that wage, remove it. If it is another wage, such as the next period's, pass --allow-repeated-wages."
-                        .formatted(tooLate.runId());
-        return createRefusal(
-                describeRepetition(row.request().idempotencyKey(), payout.idempotencyKey(), hasFailed(payout))
-                        + advice);
-    }
-
-    private static Problem createUndecidedRunError(CancelledRuns.TooLatePayout tooLate) {
-        String detail =
-                "The row equals a wage of the cancelled pay run %s. A shard that is needed to decide whether that run is corrected is unavailable."
-                        .formatted(tooLate.runId());
-        return new Problem(503, "shard_unavailable", detail, Outcome.NOT_COMMITTED, null, null);
-    }
-
     static boolean hasFailed(Payout payout) {
         return (payout.state() == PayoutState.DECLINED || payout.state() == PayoutState.CANCELLED)
                 && payout.replacedBy() == null
@@ -598,7 +521,7 @@ final class EarlierPayments {
                 : "its key %s would pay again what the key %s has paid.".formatted(key, earlierKey);
     }
 
-    private static Problem createRefusal(String cause) {
+    static Problem createRefusal(String cause) {
         return new Problem(400, INVALID_ROW_CODE, cause, Outcome.NOT_COMMITTED, null, null);
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.LocalClusterAccess;
@@ -33,6 +34,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -107,9 +110,17 @@ public final class PayCommand extends ClientCommand {
                 "--pay-run has characters that this locale cannot decode, so its keys would differ from those of other runs. Set LC_ALL=C.UTF-8, and give the ID in UTF-8.");
         checkUsage(!addsRows || options.payRun != null, "--add-rows needs --pay-run");
         checkUsage(waitTimeoutSeconds >= 0, "--wait-timeout must be at least 0");
-        if (options.payRun != null) {
+        List<String> runIds = Streams.concat(
+                        Stream.ofNullable(options.payRun),
+                        options.correctedRunIds.stream(),
+                        options.closedRunIds.stream())
+                .toList();
+        checkUsage(
+                Set.copyOf(runIds).size() == runIds.size(),
+                "--pay-run, --corrects and --close-run must name different runs");
+        for (String runId : runIds) {
             try {
-                PayoutValidator.validatePayRunId(options.payRun);
+                PayoutValidator.validatePayRunId(runId);
             } catch (InvalidPayoutException error) {
                 checkUsage(false, requireNonNull(error.getMessage()));
             }
@@ -163,13 +174,16 @@ public final class PayCommand extends ClientCommand {
         if (client != null && options.payRun != null && problems.getCount() == 0) {
             receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::getManifestStatus);
         }
+        if (clientOptions != null && problems.getCount() == 0) {
+            payroll.getEarlierPayments().getCancelledRuns().verifyNamedRuns(() -> createRetryingClient(clientOptions));
+        }
         Problem checkError = payroll.getEarlierPayments()
                 .checkFile(client, payroll, problems, problems.getCount() == 0 ? getRetryTimeout() : Duration.ZERO);
         if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
             if (checkError != null) {
                 throw PayoutdbException.create(checkError);
             }
-            try (PayoutdbClient retryingClient = new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()))) {
+            try (PayoutdbClient retryingClient = createRetryingClient(clientOptions)) {
                 registerKeys(retryingClient, options.payRun, payroll, problems);
             }
         }
@@ -189,6 +203,10 @@ public final class PayCommand extends ClientCommand {
         try (RowResults results = new RowResults(problems)) {
             return sendPayroll(payroll, problems, results, client, clientOptions, receiptLogWait, checkError, terminal);
         }
+    }
+
+    private PayoutdbClient createRetryingClient(ClientOptions clientOptions) {
+        return new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()));
     }
 
     private int sendPayroll(
@@ -221,6 +239,11 @@ public final class PayCommand extends ClientCommand {
                 "%s of %s rows have a result",
                 results.countRows(),
                 payroll.getRowCount());
+        if (stopCause == null && problems.getCount() == 0) {
+            payroll.getEarlierPayments()
+                    .getCancelledRuns()
+                    .closeRuns(() -> createRetryingClient(clientOptions), payroll, terminal);
+        }
         if (waits && problems.getCount() == 0) {
             return awaitSettlement(payroll, problems, results, clientOptions.setRetryTimeout(getRetryTimeout()));
         }

@@ -46,8 +46,22 @@ final class PayrollOptions {
 
     @Option(
             names = "--allow-repeated-wages",
-            description = "Pay a row although a cancelled run has paid its account the same amount.")
+            description = "Do not compare this file with cancelled runs. Later files are still compared.")
     boolean allowsRepeatedWages;
+
+    @Option(
+            names = "--corrects",
+            paramLabel = "ID",
+            description =
+                    "The file corrects this cancelled run. Refuse the rows that the run has paid, and close it once the file is committed.")
+    List<String> correctedRunIds = new ArrayList<>();
+
+    @Option(
+            names = "--close-run",
+            paramLabel = "ID",
+            description =
+                    "This cancelled run needs no further corrected file. Equal rows in this and later files are new wages.")
+    List<String> closedRunIds = new ArrayList<>();
 
     @Option(
             names = "--expect-count",

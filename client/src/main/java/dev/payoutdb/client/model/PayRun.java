@@ -1,6 +1,7 @@
 package dev.payoutdb.client.model;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param undecidedCount the rows that are pending, uncertain, or cancelled and still owed
  * @param mayOmitPayouts whether keys of its files may have payouts outside the run, after a restore, a forced failover or an
  *     upgrade. Submitting them again adds those to the run.
+ * @param closures the statements that this cancelled run needs no further corrected file, oldest first
+ * @param unavailableShards the shards that a partial summary omits
  */
 public record PayRun(
         String payRunId,
@@ -37,7 +40,17 @@ public record PayRun(
         long stoppedCount,
         long undecidedCount,
         boolean mayOmitPayouts,
-        long cancelledEarlierCount) {
+        long cancelledEarlierCount,
+        List<Closure> closures,
+        List<Integer> unavailableShards) {
+    /** {@code correctedBy} is the pay run of the corrected file, if there is one. */
+    public record Closure(@Nullable String correctedBy, String submittedBy) {}
+
+    public PayRun {
+        closures = Objects.requireNonNullElse(closures, List.of());
+        unavailableShards = Objects.requireNonNullElse(unavailableShards, List.of());
+    }
+
     /** Returns the number of rows that are not stopped, cancelled earlier or undecided. A corrected run must leave them out. */
     public long countTooLate() {
         return Math.max(0, payoutCount - replacementCount - stoppedCount - cancelledEarlierCount - undecidedCount);

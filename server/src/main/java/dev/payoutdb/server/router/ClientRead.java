@@ -188,9 +188,19 @@ final class ClientRead {
             page.addAll(result.getPayoutsList());
             String nextKey = page.getLast().getPreviousKey();
             if (nextKey.isEmpty() || page.size() >= limit) {
-                callback.accept(new Result.Success<>(new PayoutPage(page, nextKey.isEmpty() ? null : nextKey)));
+                callback.accept(new Result.Success<>(
+                        new PayoutPage(page, nextKey.isEmpty() ? null : nextKey, result.getCancelledRunKeysList())));
             } else {
-                listPayouts(accountId, nextKey, limit, page, callback);
+                listPayouts(
+                        accountId,
+                        nextKey,
+                        limit,
+                        page,
+                        rest -> callback.accept(
+                                rest instanceof Result.Success<PayoutPage>(PayoutPage whole)
+                                        ? new Result.Success<>(new PayoutPage(
+                                                page, whole.nextCursor(), result.getCancelledRunKeysList()))
+                                        : rest));
             }
         });
         read.limit = limit - page.size();

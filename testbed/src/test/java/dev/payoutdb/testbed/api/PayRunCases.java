@@ -74,8 +74,23 @@ abstract class PayRunCases {
         assertThat(describeResults(results))
                 .containsExactly("precondition_failed", "cancelled", "cancelled", "not_found");
         api.auditor.post("/v1/pay-runs/wrong/cancel", REASON).expectProblem(403, "forbidden");
+        client.post("/v1/pay-runs/wrong/close", Map.of()).expectProblem(409, "precondition_failed");
 
         JsonNode run = client.post("/v1/pay-runs/wrong/cancel", REASON).expectStatus(200);
+        assertThat(run.get("closures")).isEmpty();
+        Map<String, String> closure = Map.of("corrected_by", "right");
+        api.auditor.post("/v1/pay-runs/wrong/close", closure).expectProblem(403, "forbidden");
+        client.post("/v1/pay-runs/wrong/close", closure).expectStatus(200);
+        assertThat(client.post("/v1/pay-runs/wrong/close", closure)
+                        .expectStatus(200)
+                        .findValuesAsText("corrected_by"))
+                .containsExactly("right");
+        JsonNode accountKeys = client.post(
+                        "/v1/account-key-lookups?limit=1",
+                        Map.of("account_ids", List.of(payouts.getFirst().get("account_id"))))
+                .expectStatus(200);
+        assertThat(accountKeys.at("/results/0/cancelled_run_keys").valueStream().map(JsonNode::asText))
+                .contains("wrong-0");
         assertThat(run.get("totals").findValuesAsText("state")).containsExactly("paid", "cancelled");
         assertThat(run.get("totals").findValuesAsText("count")).containsExactly("2", "13");
         assertThat(run.get("owed")).isEmpty();

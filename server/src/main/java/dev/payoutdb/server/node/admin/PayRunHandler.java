@@ -49,6 +49,11 @@ public final class PayRunHandler {
             case CANCEL ->
                 canceller.cancelPayRun(
                         payRunId, request.getCancel(), () -> sendReply.accept(() -> readTotals(payRunId)));
+            case CLOSE ->
+                commitLog.awaitApplied(
+                        commitLog.append(LogRecord.newBuilder()
+                                .setPayRunClosure(request.getClose().toBuilder().setPayRunId(payRunId))),
+                        () -> sendReply.accept(() -> readTotals(payRunId)));
             case READ_MANIFEST -> sendReply.accept(() -> readManifest(payRunId));
             case UPDATE_MANIFEST ->
                 commitLog.awaitApplied(
@@ -71,11 +76,12 @@ public final class PayRunHandler {
     }
 
     private Optional<AdminResult.Builder> findRefusal(PayRunRequest request) {
-        if (!state.isReadable() || (request.hasUpdateManifest() && !commitLog.acceptsWrites())) {
+        boolean isAppend = request.hasUpdateManifest() || request.hasClose();
+        if (!state.isReadable() || (isAppend && !commitLog.acceptsWrites())) {
             return Optional.of(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling or overloaded."));
         }
         boolean isSum = request.hasReadTotals() || request.hasListKeysAfterPosition() || request.hasCountManifestKeys();
-        if (request.hasUpdateManifest() || (isSum && state.areClaimsComplete())) {
+        if (isAppend || (isSum && state.areClaimsComplete())) {
             return Optional.empty();
         }
         // Each remaining answer relies on the absence of a batch, a payout or a key.

@@ -194,7 +194,11 @@ final class ReadEvaluator {
                 String firstKey = query.getIdempotencyKey();
                 if (firstKey.isEmpty()) {
                     StoredAccount account = state.findAccount(query.getAccountId());
-                    firstKey = account == null ? "" : account.getNewestKey();
+                    if (account == null) {
+                        return false;
+                    }
+                    firstKey = account.getNewestKey();
+                    result.addAllCancelledRunKeys(account.getCancelledRunKeysList());
                 }
                 int limit = Math.clamp(query.getLimit(), 1, MAX_PAGE_SIZE);
                 return findPayouts(query.getAccountId(), firstKey, limit, result);

@@ -103,6 +103,10 @@ final class CancellationTransitions {
                 stopWithPayRun(state.getPayoutView(key), requester, stamp);
             }
         }
+        sweep.getIndexedKeysList().forEach(key -> updater.addCancelledRunKey(state.getPayoutView(key), stamp));
+        if (!sweep.getIndexedPayRunId().isEmpty()) {
+            state.tables.payRuns.markAccountsIndexed(sweep.getIndexedPayRunId());
+        }
     }
 
     private void stopWithPayRun(StoredPayoutOrBuilder payout, Attribution requester, RecordStamp stamp) {
@@ -146,6 +150,9 @@ final class CancellationTransitions {
                         evidence, state.getPayoutView(payout.getReplacedBy()).getEvidence());
             }
             Attribution requester = payRuns.findCancellation(evidence);
+            if (requester != null && state.usesRulesOfVersion4()) {
+                updater.addCancelledRunKey(payout, stamp);
+            }
             if (requester != null && PayoutRules.isProvenUnsent(payout)) {
                 stopWithPayRun(payout, requester, stamp);
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PositionIndexPage;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** This shard's part of each pay run: its totals, its cancellation, and its payouts in log order, in numbered pages. */
 public final class PayRunTable {
     private static final int PAGE_ENTRY_COUNT = 128;
+    private static final int MAX_CLOSURE_COUNT = 100;
     // Estimates of the heap that a changed row takes.
     private static final int RUN_BYTES = 500;
     private static final int ENTRY_BYTES = 16;
@@ -166,6 +168,24 @@ public final class PayRunTable {
         StoredPayRun.Builder row = openForUpdate(payRunId).row;
         if (!row.hasCancelledBy()) {
             row.setCancelledBy(requester);
+        }
+    }
+
+    void markAccountsIndexed(String payRunId) {
+        openForUpdate(payRunId).row.setAccountsIndexed(true);
+    }
+
+    void applyClosure(PayRunClosure closure) {
+        StoredPayRun stored = runs.find(closure.getPayRunId());
+        if (stored == null || !stored.hasCancelledBy()) {
+            return;
+        }
+        StoredPayRun.Builder row = openForUpdate(closure.getPayRunId()).row.clearClosures();
+        stored.getClosuresList().stream()
+                .filter(earlier -> !earlier.getCorrectedBy().equals(closure.getCorrectedBy()))
+                .forEach(row::addClosures);
+        if (row.addClosures(closure).getClosuresCount() > MAX_CLOSURE_COUNT) {
+            row.removeClosures(0);
         }
     }
 

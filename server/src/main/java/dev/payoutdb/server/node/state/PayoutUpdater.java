@@ -137,6 +137,15 @@ final class PayoutUpdater {
         updateAggregates(before, payout, stamp);
     }
 
+    /** Lists {@code payout}, whose pay run is cancelled, in its account's row, so that later payouts cannot hide it from a corrected file. */
+    void addCancelledRunKey(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+        PayoutEvidence evidence = payout.getEvidence();
+        requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
+                .addCancelledRunKey(evidence.getIdempotencyKey());
+        state.tables.accounts.pack(evidence.getAccountId());
+        notifyListeners(payout, stamp);
+    }
+
     /** Returns the mutable row of {@code current}, which must be the payout's present row. */
     private StoredPayout.Builder openForUpdate(StoredPayoutOrBuilder current) {
         return current instanceof StoredPayout clean
@@ -156,6 +165,10 @@ final class PayoutUpdater {
             updateTotals(before, after, payout);
             updateIndexes(before, after, payout);
         }
+        notifyListeners(payout, stamp);
+    }
+
+    private void notifyListeners(StoredPayoutOrBuilder payout, RecordStamp stamp) {
         for (StateListener listener : state.getListeners()) {
             listener.onPayoutChanged(payout, stamp.position());
         }

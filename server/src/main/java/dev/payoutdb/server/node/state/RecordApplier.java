@@ -101,6 +101,7 @@ final class RecordApplier {
                 case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
                 case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
                 case PAY_RUN_ADOPTION -> cancellations.applyAdoption(record.getPayRunAdoption(), stamp);
+                case PAY_RUN_CLOSURE -> state.tables.payRuns.applyClosure(record.getPayRunClosure());
                 case MANIFEST_UPDATE -> state.tables.manifests.applyUpdate(record.getManifestUpdate());
                 case KIND_NOT_SET ->
                     throw new IllegalStateException(
@@ -150,6 +151,9 @@ final class RecordApplier {
             CancellationTransitions.markCancelled(payout, runCancellation);
         }
         updater.insert(payout, stamp);
+        if (runCancellation != null && state.usesRulesOfVersion4()) {
+            updater.addCancelledRunKey(payout, stamp);
+        }
         unexplained.applyEarlierFindings(evidence, stamp);
         unexplained.removeConflictsOfLinkedChain(evidence, stamp);
     }

@@ -251,6 +251,7 @@ final class Routes {
     private void addPayRunRoutes(PayRunEndpoints endpoints) {
         addGet("/v1/pay-runs/{pay_run_id}", CLIENT_READ, endpoints::getPayRun, PARTIAL);
         addPost("/v1/pay-runs/{pay_run_id}/cancel", CLIENT_WRITE, endpoints::cancelPayRun, "allow_unknown");
+        addPost("/v1/pay-runs/{pay_run_id}/close", CLIENT_WRITE, endpoints::closePayRun);
     }
 
     private void addManifestRoutes(ManifestEndpoints endpoints) {

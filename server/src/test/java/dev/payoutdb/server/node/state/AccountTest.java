@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.Total;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ class AccountTest {
         Random random = new Random(1);
         TotalSet expectedTotals = new TotalSet(List.of());
         Account account = new Account();
+        List<String> cancelledRunKeys = new ArrayList<>();
         for (int payoutCount = 1; payoutCount <= 2_000; payoutCount++) {
             PayoutEvidence payout = PayoutEvidence.newBuilder()
                     .setIdempotencyKey("k" + "€".repeat(random.nextInt(200)))
@@ -29,6 +31,11 @@ class AccountTest {
             account.addPayout(payout, PayoutState.PENDING, stamp);
             account.movePayout(payout, PayoutState.PENDING, state, stamp);
             expectedTotals.add(payout, state, GapStatus.GAP_STATUS_UNSPECIFIED, 1);
+            if (payoutCount % 50 == 0) {
+                cancelledRunKeys.add(payoutCount + payout.getIdempotencyKey());
+                account.addCancelledRunKey(cancelledRunKeys.getLast());
+                account.addCancelledRunKey(cancelledRunKeys.getLast());
+            }
 
             byte[] row = account.encodeRow();
 
@@ -39,6 +46,8 @@ class AccountTest {
                             .setNewestKey(payout.getIdempotencyKey())
                             .setVersionEpoch(stamp.epoch())
                             .setVersion(stamp.position())
+                            .addAllCancelledRunKeys(cancelledRunKeys.subList(
+                                    Math.max(0, cancelledRunKeys.size() - 16), cancelledRunKeys.size()))
                             .build()
                             .toByteArray());
             account = Account.decodeRow(row);
@@ -47,7 +56,7 @@ class AccountTest {
 
     @Test
     void coversEveryFieldOfTheSchema() {
-        assertThat(StoredAccount.getDescriptor().getFields()).hasSize(5);
+        assertThat(StoredAccount.getDescriptor().getFields()).hasSize(6);
         assertThat(Total.getDescriptor().getFields()).hasSize(6);
     }
 }

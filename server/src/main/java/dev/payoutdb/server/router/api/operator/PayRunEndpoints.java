@@ -1,16 +1,20 @@
 package dev.payoutdb.server.router.api.operator;
 
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PayoutValidator;
+import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import java.util.List;
 import java.util.Optional;
 
-/** Sums and cancels pay runs, whose payouts are spread over all shards. */
+/** Sums, cancels and closes pay runs, whose payouts are spread over all shards. */
 public final class PayRunEndpoints {
     /** The sweep goes on after this timeout, and a repeated request waits for the same sweep. */
     private static final long CANCELLATION_TIMEOUT_MS = 7_000;
@@ -64,6 +68,38 @@ public final class PayRunEndpoints {
                     exchange.replyObject(view::writeFields);
                 }
             });
+        });
+    }
+
+    /** Every shard stores the closure, so that any one of them can report it. */
+    public void closePayRun(Exchange exchange) throws InvalidPayoutException {
+        PayRunCalls calls = new PayRunCalls(client, exchange);
+        OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, List.of("corrected_by"), request -> {
+            PayRunClosure.Builder closure = PayRunClosure.newBuilder()
+                    .setSubmittedBy(exchange.getCredential().name());
+            if (request.hasField("corrected_by")) {
+                closure.setCorrectedBy(request.getString("corrected_by"));
+                PayoutValidator.validatePayRunId(closure.getCorrectedBy());
+            }
+            exchange.continueAfter(
+                    ShardReplies.askAllShards(
+                            client,
+                            shard -> calls.sendRequest(
+                                    shard, PayRunRequest.newBuilder().setClose(closure))),
+                    shards -> {
+                        Optional<Problem> problem =
+                                shards.findProblem("the pay run is closed only on the others. Send the request again");
+                        if (problem.isPresent()) {
+                            throw problem.get().markOutcomeUnknown();
+                        }
+                        if (shards.replies().values().stream()
+                                .allMatch(reply -> reply.getPayRun().getClosuresCount() == 0)) {
+                            exchange.recordRefusedChange();
+                            throw new Problem(
+                                    ProblemCode.PRECONDITION_FAILED, "No cancelled pay run has this pay_run_id.");
+                        }
+                        exchange.replyObject(new PayRunView(calls.getPayRunId(), shards)::writeFields);
+                    });
         });
     }
 

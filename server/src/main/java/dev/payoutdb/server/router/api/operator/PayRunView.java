@@ -1,7 +1,9 @@
 package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Strings;
 import dev.payoutdb.core.payout.Totals;
+import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
@@ -120,6 +122,16 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                         .orElseGet(StoredPayRun::getDefaultInstance)
                         .getCancelledBy());
         json.writeBooleanField("cancelled", isComplete && streamParts().allMatch(StoredPayRun::hasCancelledBy));
+        List<PayRunClosure> closures = streamParts()
+                .flatMap(part -> part.getClosuresList().stream())
+                .distinct()
+                .toList();
+        JsonValues.writeArray(json, "closures", closures, (_, closure) -> {
+            json.writeStartObject();
+            json.writeStringField("corrected_by", Strings.emptyToNull(closure.getCorrectedBy()));
+            json.writeStringField("submitted_by", closure.getSubmittedBy());
+            json.writeEndObject();
+        });
         shards.writeUnavailableShards(json);
     }
 
