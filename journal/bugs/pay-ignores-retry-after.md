@@ -11,9 +11,8 @@
 **Rejected.** Making that the SDK's default. One reply with a long delay would block every later request of an application, a pause included.
 
 **What remains.** The manifest and `--wait` have their own clients, which each learn of a delay from their first request. With several URLs, a delayed one is still probed once a second.
-A router's own `Retry-After` does not slow the passes of `pay`. Two fixes were considered, and neither was tried. Delaying the URL would let one shard's refusal
-hold back the other shards' rows. Sleeping in each refused request would let the check of a large file outlast the retry timeout.
+A router's own `Retry-After` was [fixed later](pay-ignores-a-routers-retry-after.md).
 
 **Cost.** A delay beyond the retry timeout ends the command with exit code 6, even if the proxy recovers sooner.
 
-**Test.** `PayRetryAfterTest`. Its `repeatsNoRowBeforeARoutersRetryAfter` is expected to fail.
+**Test.** `PayRetryAfterTest`.

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PayRetryAfterTest {
     @Test
@@ -47,9 +46,6 @@ class PayRetryAfterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The results of a bulk request do not have the delay, so pay repeats its rows after 500 ms",
-            withExceptions = AssertionError.class)
     void repeatsNoRowBeforeARoutersRetryAfter(@TempDir Path directory) throws IOException {
         Path path = Files.writeString(directory.resolve("payroll.csv"), """
                 idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
@@ -64,8 +60,9 @@ class PayRetryAfterTest {
             return writeCount.incrementAndGet() == 1 ? ScriptedRouter.OVERLOADED : ScriptedRouter.NOT_FOUND;
         });
 
-        router.runCommand("pay", path.toString(), "--retry-timeout=60");
+        CommandRun run = router.runCommand("pay", path.toString(), "--retry-timeout=60");
 
-        assertThat(writeCount).hasValueLessThan(2);
+        assertThat(writeCount).hasValue(1);
+        assertThat(run.expectExit(6).errorOutput()).contains("overloaded");
     }
 }

@@ -1,9 +1,11 @@
 package dev.payoutdb.client;
 
+import dev.payoutdb.client.model.Problem;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a client, which reads them once when it is created. */
@@ -23,6 +25,7 @@ public final class ClientOptions {
     double retriesPerSecond = 100;
     int batchSize = 1_000;
     boolean enforcesProxyDelay;
+    BiConsumer<Problem, Duration> failureListener = (problem, retryAfter) -> {};
 
     /**
      * Creates the default options.
@@ -68,6 +71,15 @@ public final class ClientOptions {
      */
     public ClientOptions setEnforcesProxyDelay(boolean enforcesProxyDelay) {
         this.enforcesProxyDelay = enforcesProxyDelay;
+        return this;
+    }
+
+    /**
+     * Gives {@code failureListener} the first transient error of each attempt, and the reply's {@code Retry-After} or zero. It runs on the
+     * request's thread, before any retry, and must not throw.
+     */
+    public ClientOptions setFailureListener(BiConsumer<Problem, Duration> failureListener) {
+        this.failureListener = failureListener;
         return this;
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,11 +25,13 @@ final class RequestExecutor implements AutoCloseable {
     private final Transport transport;
     private final RetryPolicy retryPolicy;
     private final int batchSize;
+    private final BiConsumer<Problem, Duration> failureListener;
 
     RequestExecutor(ClientOptions options, Transport.ServerKind serverKind, ReplyReader.BodyFilter bodyFilter) {
         transport = new Transport(options, serverKind, bodyFilter);
         retryPolicy = new RetryPolicy(options);
         batchSize = options.batchSize;
+        failureListener = options.failureListener;
     }
 
     <T> T execute(ApiRequest request, SessionTokens tokens, Class<T> type) {
@@ -81,6 +84,9 @@ final class RequestExecutor implements AutoCloseable {
                 return requireNonNull(reply.value());
             }
             problem = mergeOutcome(kind, problem, reply.problem());
+            if (problem.isTransient()) {
+                failureListener.accept(problem, reply.retryAfter());
+            }
             boolean isRepeatable = kind != ApiRequest.Kind.PROMOTION || problem.outcome() == Outcome.NOT_COMMITTED;
             if (!problem.isTransient()
                     || !isRepeatable
@@ -151,6 +157,9 @@ final class RequestExecutor implements AutoCloseable {
                     result = new Result(null, mergeOutcome(request.kind(), earlierProblem, result.error()));
                 }
                 results[index] = result;
+            }
+            if (!failedIndexes.isEmpty()) {
+                failureListener.accept(requireNonNull(results[failedIndexes.get(0)].error()), reply.retryAfter());
             }
             if (failedIndexes.isEmpty() || transport.isClosed() || !backoff.awaitRetry(reply.retryAfter())) {
                 return List.of(results);

@@ -108,11 +108,10 @@ public final class AuditCommand extends OperatorCommand {
             List<ProviderClient> providers = new ArrayList<>(List.of(provider));
             for (Map.Entry<URI, Path> retired : tokenFilesByRetiredUrl.entrySet()) {
                 ProviderClient retiredProvider = new ProviderClient(
-                        new ClientOptions(
+                        configureRetries(new ClientOptions(
                                         List.of(retired.getKey()),
-                                        Files.readString(retired.getValue()).strip())
-                                .setCaFile(providerCaFile)
-                                .setRetryTimeout(getRetryTimeout()),
+                                        Files.readString(retired.getValue()).strip()))
+                                .setCaFile(providerCaFile),
                         ProviderReplies::repairReply);
                 closer.register(retiredProvider::close);
                 providers.add(retiredProvider);
@@ -171,7 +170,7 @@ public final class AuditCommand extends OperatorCommand {
             options = new ClientOptions(
                     List.of(URI.create(requireNonNull(cluster).providerUrl())), cluster.providerToken());
         }
-        return options.setCaFile(providerCaFile).setRetryTimeout(getRetryTimeout());
+        return configureRetries(options.setCaFile(providerCaFile));
     }
 
     private static void writeLine(@Nullable PendingFile file, String line) {

@@ -52,6 +52,8 @@ import picocli.CommandLine.Parameters;
 public final class PayCommand extends ClientCommand {
     private static final int PREVIEW_ROW_COUNT = 10;
 
+    private final RouterDelay routerDelay = new RouterDelay();
+
     @Parameters(paramLabel = "FILE")
     private Path path;
 
@@ -136,7 +138,8 @@ public final class PayCommand extends ClientCommand {
                 ? null
                 : createClientOptions(LocalClusterAccess::clientToken)
                         .setBatchSize(batchSize)
-                        .setEnforcesProxyDelay(true);
+                        .setEnforcesProxyDelay(true)
+                        .setFailureListener(routerDelay::recordFailure);
         try (PendingFile report = reportPath == null ? null : new PendingFile(reportPath);
                 Payroll payroll = new Payroll();
                 PayoutdbClient client = clientOptions == null
@@ -227,6 +230,7 @@ public final class PayCommand extends ClientCommand {
                     results,
                     getRetryTimeout(),
                     receiptLogWait,
+                    routerDelay,
                     progress);
             if (checkError != null) {
                 sender.setStopCause(checkError);

@@ -32,6 +32,7 @@ final class PayrollSender {
     private final RowResults results;
     private final Duration retryTimeout;
     private final ReceiptLogWait receiptLogWait;
+    private final RouterDelay routerDelay;
     private final Progress progress;
 
     private long lastProgressAtNanos = System.nanoTime();
@@ -48,11 +49,13 @@ final class PayrollSender {
             RowResults results,
             Duration retryTimeout,
             ReceiptLogWait receiptLogWait,
+            RouterDelay routerDelay,
             Progress progress) {
         this.attempt = attempt;
         this.results = results;
         this.retryTimeout = retryTimeout;
         this.receiptLogWait = receiptLogWait;
+        this.routerDelay = routerDelay;
         this.progress = progress;
     }
 
@@ -70,6 +73,9 @@ final class PayrollSender {
                         .toList(),
                 concurrency);
         while (beginNextPass()) {
+            if (stopCause == null) {
+                Thread.sleep(routerDelay.getRemainingDelay());
+            }
             try (SpillFile<OpenRow> rows = deferredRows) {
                 deferredRows = sendPass(() -> rows.readNext(batchSize), concurrency);
             }
@@ -141,8 +147,10 @@ final class PayrollSender {
                 || (error.isTransient() && consecutiveFailureCount >= MAX_CONSECUTIVE_REFUSALS && isTimedOut());
     }
 
+    /** Returns whether the next pass could not begin within the retry timeout. */
     private boolean isTimedOut() {
-        return System.nanoTime() - lastProgressAtNanos >= retryTimeout.toNanos();
+        return System.nanoTime() + routerDelay.getRemainingDelay().toNanos() - lastProgressAtNanos
+                >= retryTimeout.toNanos();
     }
 
     private static final class OpenRowCodec implements SpillFile.Codec<OpenRow> {

@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
 /** The base of the commands that call the HTTP API: their connection options, and their output. */
 public abstract class ClientCommand implements Callable<Integer> {
     private static final String TOKEN_VARIABLE = "PAYOUTDB_TOKEN";
+    private static final int SHORT_RETRY_TIMEOUT_SECONDS = 10;
 
     @Option(names = "--json", description = "Print JSON instead of tables.")
     protected boolean json;
@@ -90,7 +91,10 @@ public abstract class ClientCommand implements Callable<Integer> {
     }
 
     protected final Duration getRetryTimeout() {
-        return Duration.ofSeconds(retryTimeoutSeconds != null ? retryTimeoutSeconds : isLongRunning() ? 120 : 10);
+        return Duration.ofSeconds(
+                retryTimeoutSeconds != null
+                        ? retryTimeoutSeconds
+                        : isLongRunning() ? 120 : SHORT_RETRY_TIMEOUT_SECONDS);
     }
 
     /** Returns the local cluster's file, or null if the command uses URLs. */
@@ -127,10 +131,17 @@ public abstract class ClientCommand implements Callable<Integer> {
         String token = cluster != null && tokenFile == null
                 ? localToken.apply(cluster)
                 : readToken(tokenFile, "--token-file", TOKEN_VARIABLE);
-        return new ClientOptions(routerUrls, token)
+        return configureRetries(new ClientOptions(routerUrls, token))
                 .setCaFile(caFile)
-                .setRetryTimeout(getRetryTimeout())
                 .setRequestTimeout(Duration.ofSeconds(isLongRunning() ? 30 : 8));
+    }
+
+    /** Gives {@code options} the retry timeout. A command that may wait for long prints the cause meanwhile. */
+    protected final ClientOptions configureRetries(ClientOptions options) {
+        if (getRetryTimeout().toSeconds() > SHORT_RETRY_TIMEOUT_SECONDS) {
+            options.setFailureListener(new RetryNotes(getTerminal()));
+        }
+        return options.setRetryTimeout(getRetryTimeout());
     }
 
     protected final String readToken(@Nullable Path file, String option, String variable) throws IOException {
