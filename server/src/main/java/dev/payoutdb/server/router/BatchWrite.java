@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One client request to write payouts: each key is claimed on its shard, and then its payout is written. */
@@ -35,6 +36,7 @@ final class BatchWrite {
 
     private final Environment environment;
     private final WriteDispatcher dispatcher;
+    private final Function<ReadOptions, ClientRead> readFactory;
     private final SessionToken requestToken;
     private final Consumer<BatchResponse<WrittenPayout>> callback;
     private final List<Result<WrittenPayout>> results;
@@ -42,6 +44,7 @@ final class BatchWrite {
     private final Map<String, WriteSequence> sequencesByAccount = new HashMap<>();
     private Cancellable timeout = () -> {};
     private @Nullable Cancellable gatheringTimer;
+    private long deadlineMs;
     private int unfinishedCount;
     private SessionToken replyToken;
     private String servedBy = "";
@@ -49,11 +52,13 @@ final class BatchWrite {
     BatchWrite(
             Environment environment,
             WriteDispatcher dispatcher,
+            Function<ReadOptions, ClientRead> readFactory,
             SessionToken token,
             int payoutCount,
             Consumer<BatchResponse<WrittenPayout>> callback) {
         this.environment = environment;
         this.dispatcher = dispatcher;
+        this.readFactory = readFactory;
         this.requestToken = token;
         this.replyToken = token;
         this.callback = callback;
@@ -62,7 +67,9 @@ final class BatchWrite {
     }
 
     void start(List<PayoutSubmission> payouts) {
-        timeout = environment.loop().schedule(environment.getSetting(Setting.WRITE_TIMEOUT_MS), this::failUnfinished);
+        long timeoutMs = environment.getSetting(Setting.WRITE_TIMEOUT_MS);
+        deadlineMs = environment.loop().monotonicMillis() + timeoutMs;
+        timeout = environment.loop().schedule(timeoutMs, this::failUnfinished);
         ShardMap shardMap = environment.getTopology().getShardMap();
         Map<String, PendingWrite> firstWritesByKey = new HashMap<>();
         for (int index = 0; index < payouts.size(); index++) {
@@ -98,6 +105,9 @@ final class BatchWrite {
     private void startClaims() {
         Map<String, WriteSequence> sequencesByKey = new LinkedHashMap<>();
         for (PendingWrite write : admitted) {
+            write.checksReplacement = write.needsClaim()
+                    && !write.sharesKey
+                    && !write.request.getReplaces().isEmpty();
             if (write.needsClaim() && !dispatcher.tryDelegateClaim(write)) {
                 sequencesByKey
                         .computeIfAbsent(
@@ -116,6 +126,10 @@ final class BatchWrite {
     /** Returns whether the request is so large that smaller ones should overtake it. */
     boolean isLarge() {
         return results.size() > MAX_SMALL_REQUEST_PAYOUTS;
+    }
+
+    long getDeadlineMs() {
+        return deadlineMs;
     }
 
     boolean isGatheringClaims() {
@@ -212,7 +226,7 @@ final class BatchWrite {
                 LogPoint applied = result.getApplied();
                 replyToken = replyToken.advance(
                         write.accountShard, applied.getEpoch(), applied.getPosition(), result.getOriginFingerprint());
-                rejectWrite(
+                rejectReplacement(
                         write,
                         RouterError.create(
                                 ErrorCode.INVALID_REQUEST,
@@ -245,7 +259,36 @@ final class BatchWrite {
         servedBy = nodeName;
     }
 
+    /** Without a claim, only a read shows whether another account's payout has the key, which makes the write a conflict. */
+    private void rejectReplacement(PendingWrite write, RouterError rejection) {
+        if (!write.checksReplacement) {
+            rejectWrite(write, rejection);
+            return;
+        }
+        write.sendCount = 0;
+        ClientRead read = readFactory.apply(ReadOptions.createForAction(
+                SessionToken.createEmpty(environment.getTopology().getClusterId())));
+        read.readPayout(
+                write.request.getIdempotencyKey(),
+                null,
+                result -> finishWrite(
+                        write,
+                        switch (result) {
+                            case Result.Success<StoredPayout>(StoredPayout payout) ->
+                                new Result.Failure<>(
+                                        payout.getEvidence().getAccountId().equals(write.request.getAccountId())
+                                                ? rejection
+                                                : createConflict("account_id"));
+                            case Result.Failure<StoredPayout>(RouterError error) ->
+                                new Result.Failure<>(error.code() == ErrorCode.NOT_FOUND ? rejection : error);
+                        }));
+    }
+
     private void claimAgain(PendingWrite write) {
+        if (write.checksReplacement) {
+            write.checksReplacement = false;
+            write.sendCount = 0;
+        }
         write.claimEpoch = 0;
         write.delegatedClaim = null;
         WriteSequence claim = createSequence(WriteStage.CLAIM, write);

@@ -32,7 +32,10 @@ final class PendingWrite {
     @Nullable
     RouterError creationRefusal;
 
-    /** How often the payout itself was sent. Once it was, the network may deliver it at any later time. */
+    /** The write is sent without a claim until the primary has checked {@code replaces}, because a claim is permanent. */
+    boolean checksReplacement;
+
+    /** How often the payout itself was sent. Once it was, the network may deliver it at any later time. An answered check of a replacement does not count, because no copy of it can create a payout. */
     int sendCount;
 
     /** Stored with the payout that this write creates. It is 0 until the payout is first sent. */
@@ -52,6 +55,6 @@ final class PendingWrite {
 
     /** Returns whether this router has yet to claim the key. */
     boolean needsClaim() {
-        return !finished && claimEpoch == 0 && delegatedClaim == null && creationRefusal == null;
+        return !finished && claimEpoch == 0 && delegatedClaim == null && creationRefusal == null && !checksReplacement;
     }
 }

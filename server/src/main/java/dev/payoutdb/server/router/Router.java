@@ -107,7 +107,14 @@ public final class Router {
     public void submitPayouts(
             List<PayoutSubmission> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
         checkBatchSize(payouts.size());
-        new BatchWrite(environment, writes, token, payouts.size(), callback.andThen(this::recordShards)).start(payouts);
+        new BatchWrite(
+                        environment,
+                        writes,
+                        this::createRead,
+                        token,
+                        payouts.size(),
+                        callback.andThen(this::recordShards))
+                .start(payouts);
     }
 
     private void recordShards(BatchResponse<WrittenPayout> response) {

@@ -40,6 +40,14 @@ final class WriteChannel {
     /** Leaves room for small requests. */
     private static final int MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS = 7_000;
 
+    /** Only large payouts reach this limit. Further writes wait in the router, where a timeout costs the primary nothing. */
+    private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
+
+    private static final int MAX_IN_FLIGHT_BYTES_FOR_LARGE_REQUESTS = 2 << 20;
+
+    /** The payouts in flight postpone a resend at this rate, so that copies cannot saturate a slow primary. */
+    private static final int RESEND_BYTES_PER_MS = 512;
+
     private static final long TICK_MS = 50;
     private static final long FIRST_RESEND_MS = 1_000;
     private static final long MAX_RESEND_MS = 2_000;
@@ -51,6 +59,9 @@ final class WriteChannel {
     private static final class Batch {
         final List<WriteSequence.Run> runs;
         final List<PendingWrite> writes;
+
+        /** The size of the payouts' bodies, which a claim does not carry. */
+        final long byteCount;
 
         /** Built once, so that every reply to its request ID answers the same writes. */
         final Envelope.Builder request;
@@ -65,9 +76,13 @@ final class WriteChannel {
         long sentAtMs;
         long resendAtMs;
 
-        Batch(List<WriteSequence.Run> runs, List<PendingWrite> writes, Envelope.Builder request) {
+        /** The time that a slow primary may need for this batch and those before it. */
+        long transferDelayMs;
+
+        Batch(List<WriteSequence.Run> runs, List<PendingWrite> writes, long byteCount, Envelope.Builder request) {
             this.runs = runs;
             this.writes = writes;
+            this.byteCount = byteCount;
             this.request = request;
         }
     }
@@ -85,6 +100,8 @@ final class WriteChannel {
 
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
+    private long inFlightBytes;
+    private long lastReplyDelayMs;
     private final RequestIds requestIds;
     private final CoalescingTimer flushTimer;
     private final CoalescingTimer tickTimer;
@@ -129,9 +146,12 @@ final class WriteChannel {
         while (target != null
                 && skippedCount < queues.size()
                 && inFlight.size() < getBatchLimit(target)
-                && inFlightWriteCount < MAX_IN_FLIGHT_WRITES) {
+                && inFlightWriteCount < MAX_IN_FLIGHT_WRITES
+                && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
             Map.Entry<QueueKey, ArrayDeque<WriteSequence.Run>> queue = queues.pollFirstEntry();
-            if (queue.getKey().hasLargeRequests() && inFlightWriteCount >= MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS) {
+            if (queue.getKey().hasLargeRequests()
+                    && (inFlightWriteCount >= MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS
+                            || inFlightBytes >= MAX_IN_FLIGHT_BYTES_FOR_LARGE_REQUESTS)) {
                 queues.put(queue.getKey(), queue.getValue());
                 skippedCount++;
                 continue;
@@ -151,15 +171,25 @@ final class WriteChannel {
                 : MAX_IN_FLIGHT_BATCHES;
     }
 
-    private static List<WriteSequence.Run> takeRuns(ArrayDeque<WriteSequence.Run> queue) {
+    /** Takes first the runs whose reply can precede their timeout. In a long queue, every run would otherwise leave too late. */
+    private List<WriteSequence.Run> takeRuns(ArrayDeque<WriteSequence.Run> queue) {
+        long minDeadlineMs = loop.monotonicMillis() + 2 * lastReplyDelayMs;
+        int uncheckedCount = queue.size();
         List<WriteSequence.Run> runs = new ArrayList<>();
         int writeCount = 0;
         long byteCount = 0;
         while (!queue.isEmpty()
                 && byteCount < MAX_BATCH_BYTES
                 && writeCount + queue.getFirst().writes().size() <= MAX_BATCH_SIZE) {
-            runs.add(queue.removeFirst());
-            for (PendingWrite write : runs.getLast().writes()) {
+            WriteSequence.Run run = queue.removeFirst();
+            if (uncheckedCount-- > 0
+                    && run.writes().getFirst().owner.getDeadlineMs() < minDeadlineMs
+                    && !run.isFinished()) {
+                queue.addLast(run);
+                continue;
+            }
+            runs.add(run);
+            for (PendingWrite write : run.writes()) {
                 writeCount++;
                 byteCount += write.body.size();
             }
@@ -187,11 +217,23 @@ final class WriteChannel {
             }
         }
         long requestId = requestIds.takeId();
+        long byteCount = stage == WriteStage.CLAIM
+                ? 0
+                : writes.stream().mapToLong(write -> write.body.size()).sum();
         Batch batch = new Batch(
-                runs, writes, stage.createRequest(writes).setShard(shard).setRequestId(requestId));
+                runs,
+                writes,
+                byteCount,
+                stage.createRequest(writes).setShard(shard).setRequestId(requestId));
         inFlight.put(requestId, batch);
         inFlightWriteCount += writes.size();
+        inFlightBytes += byteCount;
         sendBatch(batch, target);
+    }
+
+    private void releaseBatch(Batch batch) {
+        inFlightWriteCount -= batch.writes.size();
+        inFlightBytes -= batch.byteCount;
     }
 
     private static void finishRuns(List<WriteSequence.Run> runs) {
@@ -206,7 +248,8 @@ final class WriteChannel {
         batch.path = target.path();
         batch.epoch = target.epoch();
         batch.sentAtMs = loop.monotonicMillis();
-        batch.resendAtMs = batch.sentAtMs + resendDelayMs;
+        batch.transferDelayMs = inFlightBytes / RESEND_BYTES_PER_MS;
+        batch.resendAtMs = batch.sentAtMs + resendDelayMs + batch.transferDelayMs;
         if (stage == WriteStage.PAYOUT) {
             batch.writes.forEach(write -> write.sendCount++);
             batch.request.getWriteRequestBuilder().setEpoch(batch.epoch);
@@ -255,10 +298,13 @@ final class WriteChannel {
         WriteTarget target = directory.findWriteTarget(shard);
         long nowMs = loop.monotonicMillis();
         for (Batch batch : inFlight.values()) {
+            boolean mayChangePath = nowMs - batch.sentAtMs >= batch.transferDelayMs;
             if (target != null
                     && (nowMs >= batch.resendAtMs
                             || batch.epoch != target.epoch()
-                            || (batch.path.isEmpty() ? primaryChanged : !batch.usedPaths.contains(target.path())))) {
+                            || (batch.path.isEmpty()
+                                    ? primaryChanged
+                                    : mayChangePath && !batch.usedPaths.contains(target.path())))) {
                 sendBatch(batch, target);
             } else if (nowMs - batch.sentAtMs > REFRESH_AFTER_MS) {
                 directory.refreshShard(shard);
@@ -278,7 +324,7 @@ final class WriteChannel {
         for (Iterator<Batch> batches = inFlight.values().iterator(); batches.hasNext(); ) {
             Batch batch = batches.next();
             if (batch.runs.stream().allMatch(WriteSequence.Run::isFinished)) {
-                inFlightWriteCount -= batch.writes.size();
+                releaseBatch(batch);
                 finished.addAll(batch.runs);
                 batches.remove();
             }
@@ -296,14 +342,17 @@ final class WriteChannel {
                 : reply.getWriteReply().getStatus();
         if (status == WriteStatus.COMMITTED) {
             inFlight.remove(reply.getRequestId());
-            inFlightWriteCount -= batch.writes.size();
+            releaseBatch(batch);
+            lastReplyDelayMs = loop.monotonicMillis() - batch.sentAtMs;
             deliverResults(batch.writes, reply, RelayNetwork.getPeer(path));
             finishRuns(batch.runs);
             scheduleFlush();
         } else if (path.equals(batch.path)) {
             batch.path = "";
             batch.resendAtMs = loop.monotonicMillis() + environment.random().nextLong(TICK_MS, 3 * TICK_MS);
-            if (status != WriteStatus.OVERLOADED) {
+            if (status == WriteStatus.OVERLOADED) {
+                batch.resendAtMs += batch.byteCount / RESEND_BYTES_PER_MS;
+            } else {
                 directory.refreshShard(shard);
             }
         }

@@ -41,6 +41,7 @@ enum WriteStage {
                     PayoutWrite.Builder payout = PayoutWrite.newBuilder()
                             .setBody(write.body)
                             .setClaimEpoch(write.claimEpoch)
+                            .setCheckReplacement(write.checksReplacement)
                             .setPayRunId(write.submission.payRunId())
                             .setSubmittedBy(write.submission.submittedBy())
                             .setSubmissionId(write.submissionId)

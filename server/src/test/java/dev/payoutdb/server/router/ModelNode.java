@@ -42,6 +42,11 @@ final class ModelNode implements StateView, ReadHost {
     /** Writes with a lower claim epoch or a delegated claim get STALE_CLAIM. */
     long minimumClaimEpoch;
 
+    /** The rate at which write requests are processed, or 0 for no limit. */
+    int writeBytesPerMs;
+
+    private long busyUntilMs = Long.MIN_VALUE;
+
     private final VirtualRuntime runtime;
     private final Environment environment;
     private final ModelShard shard;
@@ -137,6 +142,16 @@ final class ModelNode implements StateView, ReadHost {
     }
 
     private void receiveEnvelope(String peer, Envelope request) {
+        if (writeBytesPerMs == 0 || !request.hasWriteRequest()) {
+            answerRequest(peer, request);
+            return;
+        }
+        long nowMs = environment.loop().monotonicMillis();
+        busyUntilMs = Math.max(busyUntilMs, nowMs) + request.getSerializedSize() / writeBytesPerMs;
+        environment.loop().schedule(busyUntilMs - nowMs, () -> answerRequest(peer, request));
+    }
+
+    private void answerRequest(String peer, Envelope request) {
         Envelope.Builder reply = Protos.createReply(request);
         switch (request.getMessageCase()) {
             case STATUS_QUERY -> reply.setNodeStatus(createStatus());

@@ -19,6 +19,7 @@ import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Response;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.Packet;
@@ -30,7 +31,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a request gets when its router resends it, relays it, or meets a switchover. */
 class RouterRequestTest extends Scenario {
@@ -207,17 +207,65 @@ class RouterRequestTest extends Scenario {
         router.getLoop().runTask(() -> router.getRouter().sendToPrimary(0, request, 5_000, onResult));
     }
 
-    @Test
-    @ExpectedToFail(value = "The claim precedes the check, and is permanent", withExceptions = AssertionError.class)
-    void leavesTheKeyOfARejectedReplacementUnclaimed() {
-        runSetUp(() -> start(2));
+    @SeededTest
+    void leavesTheKeyOfARejectedReplacementUnclaimed(long seed) {
+        start(seed);
         PayoutRequest corrected = createRequest();
-        PayoutRequest rejected = corrected.toBuilder()
-                .setAccountId("other-account")
-                .setReplaces("unknown")
-                .build();
-        runSetUp(() -> assertError(tryWrite(createSession(), rejected), ErrorCode.INVALID_REQUEST));
+        assertError(
+                tryWrite(createSession(), createInvalidReplacement(corrected, "other-account")),
+                ErrorCode.INVALID_REQUEST);
 
         assertThat(tryWrite(createSession(), corrected)).isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
+    void leavesTheKeyUnclaimedAndKeepsTheOrderBehindAValidReplacement(long seed) {
+        start(seed);
+        setBankConnected(false);
+        cluster.runFor(5_000);
+        PayoutRequest original = createRequest();
+        String accountId = original.getAccountId();
+        operator.cancelPayout(0, write(createSession(), original));
+        awaitState(original.getIdempotencyKey(), PayoutState.CANCELLED);
+        setBankConnected(true);
+        PayoutRequest corrected = createRequest();
+        List<PayoutRequest> batch = List.of(
+                createRequest().toBuilder()
+                        .setAccountId(accountId)
+                        .setReplaces(original.getIdempotencyKey())
+                        .build(),
+                createInvalidReplacement(corrected, accountId),
+                createRequest().toBuilder().setAccountId(accountId).build());
+
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(batch, onResults));
+
+        assertError(results.get(1), ErrorCode.INVALID_REQUEST);
+        assertThat(Results.findValue(results.get(2)).orElseThrow().payout().getPreviousKey())
+                .isEqualTo(batch.getFirst().getIdempotencyKey());
+        assertThat(tryWrite(
+                        createSession(),
+                        corrected.toBuilder().setAccountId("other-account").build()))
+                .isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
+    void reportsAConflictForAnInvalidReplacementUnderAUsedKey(long seed) {
+        start(seed, new ClusterConfig().setShardCount(2));
+        PayoutRequest stored = createRequest();
+        write(createSession(), stored);
+
+        for (int index = 0; index < 8; index++) {
+            assertError(
+                    tryWrite(createSession(), createInvalidReplacement(stored, "other-account-" + index)),
+                    ErrorCode.IDEMPOTENCY_CONFLICT);
+        }
+    }
+
+    private static PayoutRequest createInvalidReplacement(PayoutRequest request, String accountId) {
+        return request.toBuilder()
+                .setAccountId(accountId)
+                .setReplaces("unknown")
+                .build();
     }
 }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Appends claims and payouts. It remembers those that are not applied yet, so that no key ever gets a second one. */
 public final class PayoutAppender implements StateListener {
@@ -81,14 +82,23 @@ public final class PayoutAppender implements StateListener {
         if (request.getReplaces().isEmpty()) {
             return Optional.empty();
         }
-        StoredPayout original = state.findPayout(request.getReplaces());
-        if (original == null || !original.getEvidence().getAccountId().equals(request.getAccountId())) {
+        StoredPayout original = findOriginal(request);
+        if (original == null) {
             return Optional.of("This account has no payout with that key.");
         }
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
                 : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey())
                         .or(() -> findAmbiguousPayRun(submission, original));
+    }
+
+    /** Returns the payout that {@code replacement} names, if it is of the same account. */
+    @Nullable
+    StoredPayout findOriginal(PayoutRequest replacement) {
+        StoredPayout original = state.findPayout(replacement.getReplaces());
+        return original != null && original.getEvidence().getAccountId().equals(replacement.getAccountId())
+                ? original
+                : null;
     }
 
     /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */

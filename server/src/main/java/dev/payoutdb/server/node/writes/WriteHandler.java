@@ -3,6 +3,8 @@ package dev.payoutdb.server.node.writes;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PaymentHash;
@@ -30,7 +32,6 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,9 +135,9 @@ public final class WriteHandler {
             return;
         }
         long endPositionBefore = commitLog.getEndPosition();
-        Set<String> staleAccounts = new HashSet<>();
+        SetMultimap<String, String> staleKeysByAccount = HashMultimap.create();
         List<Supplier<WriteResult>> results = request.getWriteRequest().getWritesList().stream()
-                .map(write -> beginWrite(request.getRequestId(), write, staleAccounts))
+                .map(write -> beginWrite(request.getRequestId(), write, staleKeysByAccount))
                 .toList();
         long requestNumber = openRequest(router, request);
         long endPosition = commitLog.getEndPosition();
@@ -164,15 +165,20 @@ public final class WriteHandler {
     /**
      * Appends what {@code write} needs, and returns its result, which can be computed once that is applied.
      *
-     * @param staleAccounts the accounts of the request's earlier writes that need a new claim, and must not be overtaken
+     * @param staleKeysByAccount the request's earlier writes that need a new claim, and must not be overtaken
      */
-    private Supplier<WriteResult> beginWrite(long requestId, PayoutWrite write, Set<String> staleAccounts) {
+    private Supplier<WriteResult> beginWrite(
+            long requestId, PayoutWrite write, SetMultimap<String, String> staleKeysByAccount) {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
         String key = request.getIdempotencyKey();
         long claimEpoch =
                 write.hasDelegatedClaim() ? claimOwnKey(request, write.getDelegatedClaim()) : write.getClaimEpoch();
-        if (claimEpoch == 0 ? write.hasDelegatedClaim() : staleAccounts.contains(request.getAccountId())) {
-            staleAccounts.add(request.getAccountId());
+        boolean followsStaleWrite = staleKeysByAccount.containsKey(request.getAccountId());
+        if ((claimEpoch == 0 ? write.hasDelegatedClaim() : followsStaleWrite)
+                || (write.getCheckReplacement()
+                        && followsStaleWrite
+                        && mayDependOnWrites(request, staleKeysByAccount.get(request.getAccountId())))) {
+            staleKeysByAccount.put(request.getAccountId(), key);
             return () -> STALE_CLAIM;
         }
         WriteId writeId = new WriteId(requestId, key, write.getTokenList(), request.getReplaces());
@@ -200,11 +206,11 @@ public final class WriteHandler {
             }
             return () -> compareWithExisting(key, write.getBody());
         }
-        if (claimEpoch == 0) {
+        if (claimEpoch == 0 && !write.getCheckReplacement()) {
             return () -> STALE_CLAIM;
         }
-        if (claimEpoch < getMinimumClaimEpoch(key)) {
-            staleAccounts.add(request.getAccountId());
+        if (claimEpoch != 0 && claimEpoch < getMinimumClaimEpoch(key)) {
+            staleKeysByAccount.put(request.getAccountId(), key);
             return () -> STALE_CLAIM;
         }
         PayoutSubmission submission = new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy());
@@ -216,8 +222,19 @@ public final class WriteHandler {
                             .setMessage(replacementRefusal.get())
                             .build());
         }
+        if (claimEpoch == 0) {
+            staleKeysByAccount.put(request.getAccountId(), key);
+            return () -> STALE_CLAIM;
+        }
         long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0);
         return () -> acknowledgePayout(key, position);
+    }
+
+    /** Returns false only for a new {@code replacement} whose account will lack the original after the writes of {@code keys} too. */
+    private boolean mayDependOnWrites(PayoutRequest replacement, Set<String> keys) {
+        return keys.contains(replacement.getReplaces())
+                || appender.findOriginal(replacement) != null
+                || state.findPayoutView(replacement.getIdempotencyKey()) != null;
     }
 
     /** Invariant: an acknowledged payout is the record that its write appended. */
