@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,8 +61,15 @@ class HealthIT {
                             "/v1/gap-ledgers/" + ledger.get("id").asText() + "/sign-off", Map.of("reason", "Test"));
                 }
             }
-            assertThat(api.auditor.getJson("/v1/health").get("conditions")).isEmpty();
+            assertThat(api.auditor.getJson("/v1/health").get("conditions"))
+                    .allMatch(condition -> condition.get("code").asText().equals("gateway_impaired"));
         });
+        // After repeated faults, a gateway stays impaired for 60 s beyond the last one.
+        awaitCluster()
+                .atMost(Duration.ofMinutes(2))
+                .untilAsserted(
+                        () -> assertThat(api.auditor.getJson("/v1/health").get("conditions"))
+                                .isEmpty());
     }
 
     @AfterEach
