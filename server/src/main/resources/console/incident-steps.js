@@ -105,7 +105,8 @@ function* listSignOffSteps(incident) {
 function* listLostOrderSteps(incident) {
   if (!incident.ledgers.some((ledger) => ledger.awaits_resume)) return;
   const text =
-    'Run the later payrolls again, and repeat every cancellation, write-off, reissue and token revocation of that time, ' +
+    'Run the later payrolls again, and repeat every cancellation, resolution, write-off, reissue ' +
+    'and token revocation of that time, ' +
     'all in their original order. A resume states that you have, and pays all that is still pending.';
   const action = createOperatorButton('Cancel a pay run', openLostRunDialog);
   yield { tone: 'danger', title: 'Repeat the lost orders', text, action };

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Prints gap ledgers. */
 final class LedgerView {
     static final String LOST_ORDERS_STEP =
-            "Next: run the later payrolls again, and repeat every cancellation, write-off, reissue and token revocation of that time,"
+            "Next: run the later payrolls again, and repeat every cancellation, resolution, write-off, reissue and token revocation of that time,"
                     + " all in their original order."
                     + " The outbox stays paused until you state with a resume that you have.";
 

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.operator;
 
+import dev.payoutdb.client.model.GapLedger;
 import com.google.common.collect.Lists;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -60,6 +61,8 @@ final class ResolveCommand extends OperatorCommand {
     /** The payouts to close, by their new state and then by currency. */
     private final Map<PayoutState, Map<String, Sum>> plannedSums = new TreeMap<>();
 
+    private final Map<Integer, Boolean> awaitsLostOrdersByShard = new TreeMap<>();
+
     private long answerCount;
     private long failedCount;
     private int exitCode = ExitCodes.OK;
@@ -88,8 +91,7 @@ final class ResolveCommand extends OperatorCommand {
                     batch -> planChanges(
                             batch,
                             findPayouts(client, Lists.transform(batch, BankAnswer::resolution)),
-                            changes,
-                            terminal));
+changes, operator, terminal));
             if (isDryRun) {
                 terminal.printNote("Dry run: nothing was changed. It would close: " + describePlan());
             } else if (!plannedSums.isEmpty()) {
@@ -124,7 +126,7 @@ final class ResolveCommand extends OperatorCommand {
 
     /** A payout that has the requested state already is no failure, so the command can be run again. */
     private synchronized void planChanges(
-            List<BankAnswer> answers, Map<String, Payout> payouts, SpillFile<Resolution> changes, Terminal terminal) {
+            List<BankAnswer> answers, Map<String, Payout> payouts, SpillFile<Resolution> changes, OperatorClient operator, Terminal terminal) {
         for (BankAnswer bankAnswer : answers) {
             Resolution answer = bankAnswer.resolution();
             Payout payout = payouts.get(answer.idempotencyKey());
@@ -136,10 +138,13 @@ final class ResolveCommand extends OperatorCommand {
             if (mismatch.isPresent()) {
                 recordFailure(answer, mismatch.get(), ExitCodes.ATTENTION, terminal);
             } else if (payout.state() != answer.state()) {
-                String refusal = findRefusal(answer, payout);
+                boolean mayBeRepetition = payout.state() == PayoutState.PENDING && awaitsLostOrders(operator, payout.commit().shard());
+                String refusal = mayBeRepetition ? "" : findRefusal(answer, payout);
                 if (refusal.isEmpty()) {
+                    // Only the shard can tell whether the file's version is from its lost records.
+                    long version = answer.expectedVersion() == ResolutionFile.CURRENT_VERSION ? payout.version() : answer.expectedVersion();
                     changes.append(new Resolution(
-                            answer.idempotencyKey(), answer.state(), payout.version(), answer.bankConfirmation()));
+                            answer.idempotencyKey(), answer.state(), version, answer.bankConfirmation()));
                     plannedSums
                             .computeIfAbsent(answer.state(), _ -> new TreeMap<>())
                             .computeIfAbsent(payout.currency(), _ -> new Sum())
@@ -149,6 +154,10 @@ final class ResolveCommand extends OperatorCommand {
                 }
             }
         }
+    }
+
+    private boolean awaitsLostOrders(OperatorClient operator, int shard) {
+        return awaitsLostOrdersByShard.computeIfAbsent(shard, _ -> operator.listLedgers(shard).stream().anyMatch(GapLedger::awaitsResume));
     }
 
     /** Returns why the shard would refuse {@code answer}, or an empty string. */

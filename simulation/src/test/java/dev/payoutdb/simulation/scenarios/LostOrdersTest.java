@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.core.proto.StoredPayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.AdminReply;
@@ -89,6 +91,38 @@ class LostOrdersTest extends ForcedScenario {
         confirmAndSignOff();
         assertThat(awaitState(replacementKey, PayoutState.PAID).hasWrittenOffBy())
                 .isFalse();
+    }
+
+    private void resolveAsPaid(StoredPayout reviewed) {
+        operator.resolve(reviewed, PayoutState.PAID);
+        cluster.runFor(3_000);
+    }
+
+    @SeededTest
+    void acceptsALostResolutionOnlyUntilTheResume(long seed) {
+        start(seed);
+        String key = writeUnsentPayout().getIdempotencyKey();
+        StoredPayout backedUp = readPayout(key);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        bank.setFaults(BankFaults.createLostRequests());
+        setBankConnected(true);
+        StoredPayout uncertain = awaitState(key, PayoutState.UNCERTAIN);
+        resolveAsPaid(uncertain);
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        signOffWithoutResume(0);
+
+        resolveAsPaid(backedUp.toBuilder().setVersion(backedUp.getVersion() - 1).build());
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PENDING);
+        resolveAsPaid(uncertain);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);
+
+        resumeOutbox(0);
+        awaitReceipts(List.of(writePayout()));
+        assertThat(bank.findReceipt(key)).isNull();
+        String laterKey = writeUnsentPayout().getIdempotencyKey();
+        resolveAsPaid(readPayout(laterKey));
+        assertThat(readPayout(laterKey).getState()).isEqualTo(PayoutState.PENDING);
     }
 
     private Result<WrittenPayout> writeInPayRun(PayoutRequest request, String payRunId) {

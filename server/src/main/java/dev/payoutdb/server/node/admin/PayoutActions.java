@@ -43,14 +43,12 @@ final class PayoutActions {
         return beginAction(
                 action,
                 resolution.getIdempotencyKey(),
-                payout -> payout.getVersion() == resolution.getExpectedVersion()
-                        && PayoutRules.findResolutionRefusal(payout, resolution.getState())
-                                .isEmpty(),
+                payout -> state.permitsResolution(payout, resolution),
                 payout -> describeResolution(action, payout));
     }
 
     /** Reports success also for a repetition of the action that closed {@code payout}. */
-    private static AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
+    private AdminResult.Builder describeResolution(OperatorAction action, StoredPayout payout) {
         Resolution resolution = action.getResolve();
         if (action.getAttribution().equals(payout.getResolvedBy())
                 && payout.getState() == resolution.getState()
@@ -58,7 +56,7 @@ final class PayoutActions {
                 && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
             return AdminResult.newBuilder();
         }
-        Optional<String> refusal = PayoutRules.findResolutionRefusal(payout, resolution.getState());
+        Optional<String> refusal = state.findResolutionRefusal(payout, resolution.getState());
         return payout.getVersion() == resolution.getExpectedVersion() && refusal.isPresent()
                 ? createRefusal(refusal.get())
                 : createVersionConflict(resolution.getExpectedVersion(), payout);

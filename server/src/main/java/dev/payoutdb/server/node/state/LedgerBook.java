@@ -201,6 +201,11 @@ public final class LedgerBook {
         return ledgers.values().stream().anyMatch(ledger -> ledger.row.getAwaitsResume());
     }
 
+    /** Returns whether {@code version} may be from the lost records whose orders are being repeated. */
+    boolean mayBeLostVersion(long version) {
+        return ledgers.values().stream().anyMatch(ledger -> ledger.row.getAwaitsResume() && version > ledger.getEndPosition());
+    }
+
     /** Returns whether an order may be the repetition of a lost one. Orders are accepted shortly before the sign-off too. */
     public boolean mayRepeatLostOrders() {
         return awaitsLostOrders() || openLedgers.stream().anyMatch(Ledger::mayHaveLostOrders);

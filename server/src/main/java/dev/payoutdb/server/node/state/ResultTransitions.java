@@ -279,9 +279,7 @@ final class ResultTransitions {
 
     void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
-        if (state.getVersion(payout) == resolution.getExpectedVersion()
-                && PayoutRules.findResolutionRefusal(payout, resolution.getState())
-                        .isEmpty()) {
+        if (state.permitsResolution(payout, resolution)) {
             updateResult(
                     payout,
                     stamp,

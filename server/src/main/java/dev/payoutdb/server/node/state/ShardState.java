@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Resolution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -309,6 +311,23 @@ public final class ShardState implements StateView {
         return PayoutRules.isProvenUnsent(payout)
                 && !ledgers.isAccountWithheld(payout.getEvidence().getAccountId())
                 && findIncompleteHistoryCause().isEmpty();
+    }
+
+    /** Returns whether {@code resolution} closes {@code payout}. */
+    public boolean permitsResolution(StoredPayoutOrBuilder payout, Resolution resolution) {
+        long expectedVersion = resolution.getExpectedVersion();
+        return (getVersion(payout) == expectedVersion || (mayLackResolution(payout) && ledgers.mayBeLostVersion(expectedVersion)))
+                && findResolutionRefusal(payout, resolution.getState()).isEmpty();
+    }
+
+    /** Returns why an operator may not record {@code result} for {@code payout}. */
+    public Optional<String> findResolutionRefusal(StoredPayoutOrBuilder payout, PayoutState result) {
+        return mayLackResolution(payout) ? Optional.empty() : PayoutRules.findResolutionRefusal(payout, result);
+    }
+
+    /** Returns whether {@code payout} may look unsent only because its batch and its resolution are lost, and it has no receipt. */
+    private boolean mayLackResolution(StoredPayoutOrBuilder payout) {
+        return isCancellable(payout) && ledgers.awaitsLostOrders();
     }
 
     /** Returns the payouts that are still owed, by currency and state. Their gap status is unresolved or unset. */

@@ -101,7 +101,7 @@ final class ShardRules {
                 addProblem(
                         shard,
                         "outbox_paused",
-                        "Nothing is paid, because a restore, a forced failover or an empty witness may have lost cancellations, write-offs and pauses.",
+                        "Nothing is paid, because a restore, a forced failover or an empty witness may have lost cancellations, resolutions, write-offs and pauses.",
                         "Repeat the later payrolls, those orders and the reissues, all in their original order. A resume states that you have, and pays all that is pending. See docs/backups.md.");
             } else if (status.getOutboxPaused()) {
                 addProblem(
