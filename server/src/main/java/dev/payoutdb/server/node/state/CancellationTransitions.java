@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayRunAdoption;
@@ -55,6 +56,19 @@ final class CancellationTransitions {
         Consumer<StoredPayoutOrBuilder> marker = payout -> markEarlierCancellation(payout, positionsByRunId, stamp);
         visitPayouts(after -> state.tables.historyIndexes.scanState(PayoutState.CANCELLED, after, SCAN_LIMIT), marker);
         visitPayouts(after -> state.scanAwaitingReceipt(after, SCAN_LIMIT), marker);
+    }
+
+    /** The cancellations before version 4 reported the members of open batches as too late, so these stay owed if they are unsent. */
+    void markEarlierBatchMembers(RecordStamp stamp) {
+        for (StoredBatch batch : state.openBatches.values()) {
+            for (String key : batch.getBatch().getIdempotencyKeysList()) {
+                StoredPayoutOrBuilder payout = state.getPayoutView(key);
+                if ((payout.getState() == PayoutState.PENDING || payout.getState() == PayoutState.UNCERTAIN)
+                        && state.tables.payRuns.findCancellation(payout.getEvidence()) != null) {
+                    updater.updateWithoutVersion(payout, stamp, row -> row.setCancellationSuperseded(true));
+                }
+            }
+        }
     }
 
     /** Returns the position of each cancelled pay run's first cancellation. */

@@ -73,8 +73,7 @@ final class RecordApplier {
                 case EPOCH_START -> {
                     // An epoch start is alone in its chunk, so repeating the chunk repeats nothing else.
                     applyHistory(record.getEpochStart());
-                    header.setRulesVersion(Math.max(
-                            header.getRulesVersion(), record.getEpochStart().getRulesVersion()));
+                    applyRulesVersion(record.getEpochStart().getRulesVersion(), stamp);
                     if (record.getEpochStart().hasSetPinned()) {
                         applyPin(
                                 record.getEpochStart().getSetPinned(),
@@ -114,6 +113,16 @@ final class RecordApplier {
         }
         header.setApplied(Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
         return true;
+    }
+
+    private void applyRulesVersion(int rulesVersion, RecordStamp stamp) {
+        boolean usedEarlierRules = !state.usesRulesOfVersion4();
+        StateHeader.Builder header = state.tables.header;
+        header.setRulesVersion(Math.max(header.getRulesVersion(), rulesVersion));
+        if (usedEarlierRules && state.usesRulesOfVersion4()) {
+            // An outcome can close a batch before repairEarlierRowsOnce runs.
+            cancellations.markEarlierBatchMembers(stamp);
+        }
     }
 
     /** The first ID in the committed log stays, so a successor reuses one that its predecessor appended. */

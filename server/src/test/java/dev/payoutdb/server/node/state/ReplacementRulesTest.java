@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
@@ -303,6 +304,43 @@ class ReplacementRulesTest {
         assertThat(state.getPayout("late").getState()).isEqualTo(PayoutState.CANCELLED);
         assertThat(CancellationGroup.classify(state.getPayout("late"))).isEqualTo(CancellationGroup.UNDECIDED);
         assertThat(CancellationGroup.classify(state.getPayout("original"))).isEqualTo(CancellationGroup.STOPPED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void owesAWageThatRelease040CalledTooLateInAnOpenBatch(boolean isAbandoned) {
+        long batchPosition = cancelBatchedReissueInRelease040();
+
+        startEpoch(4);
+        applyOutcome(state, batchPosition, isAbandoned ? Disposition.ABANDONED : Disposition.CLOSED);
+        applyAction(OperatorAction.newBuilder()
+                .setResolve(Resolution.newBuilder()
+                        .setIdempotencyKey(REISSUE_KEY)
+                        .setExpectedVersion(state.getPayout(REISSUE_KEY).getVersion())
+                        .setState(PayoutState.CANCELLED)));
+        cancelRun(REISSUE_KEY);
+
+        assertThat(state.getPayout(REISSUE_KEY).getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its row equals one that the sweep has stopped", withExceptions = AssertionError.class)
+    void owesAWageThatRelease040CalledTooLateAndThenCancelled() {
+        applyOutcome(state, cancelBatchedReissueInRelease040(), Disposition.ABANDONED);
+
+        upgradeRules();
+
+        assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
+    }
+
+    /** Returns the position of the batch, which stays open. */
+    private long cancelBatchedReissueInRelease040() {
+        setRulesVersion(state, 3);
+        applyReissueInRun();
+        long batchPosition = applyBatch(state, REISSUE_KEY);
+        cancelRun(REISSUE_KEY);
+        return batchPosition;
     }
 
     @Test
