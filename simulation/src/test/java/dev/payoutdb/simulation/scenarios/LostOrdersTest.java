@@ -1,5 +1,8 @@
 package dev.payoutdb.simulation.scenarios;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.core.proto.StoredPayout;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -157,6 +160,36 @@ class LostOrdersTest extends ForcedScenario {
 
         writeInPayRun(replacement, "run");
         awaitState("replacement", PayoutState.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, other, other", "false, '', run", "true, '', run"})
+    void returnsARebuiltReplacementToItsOwnPayRun(boolean isReissue, String payRunId, String expectedPayRunId) {
+        start(1);
+        writeUnsentPayout();
+        PayoutRequest original = createRequest();
+        writeInPayRun(original, "run");
+        cancelPayout(original);
+        cluster.runFor(1_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        String key = isReissue ? Reissues.deriveKey(original.getIdempotencyKey()) : "replacement";
+        PayoutRequest replacement = original.toBuilder()
+                .setIdempotencyKey(key)
+                .setReplaces(original.getIdempotencyKey())
+                .build();
+        setBankConnected(true);
+        writeInPayRun(replacement, payRunId);
+        awaitReceipts(List.of(key));
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        signOffWithoutResume(0);
+
+        writeInPayRun(original, "run");
+        if (!isReissue) {
+            writeInPayRun(replacement, payRunId);
+        }
+
+        assertThat(readPayout(key).getEvidence().getPayRunId()).isEqualTo(expectedPayRunId);
     }
 
     @SeededTest

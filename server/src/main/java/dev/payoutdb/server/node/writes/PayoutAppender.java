@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.writes;
 
+import dev.payoutdb.core.payout.Reissues;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -134,13 +135,21 @@ public final class PayoutAppender implements StateListener {
         }
         StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
         String key = run != null && run.hasCancelledBy() ? "" : payout.getReplacedBy();
-        while (!key.isEmpty() && state.isPayRunUnknown(state.getPayoutView(key))) {
+        while (!key.isEmpty() && inheritsPayRun(state.getPayoutView(key))) {
             adoption.addIdempotencyKeys(key);
             key = state.getPayoutView(key).getReplacedBy();
         }
         if (adoption.getIdempotencyKeysCount() > 0) {
             commitLog.append(LogRecord.newBuilder().setPayRunAdoption(adoption));
         }
+    }
+
+    /** A reissue names no pay run. Any other rebuilt replacement may have named one, which only its own replay can tell. */
+    private boolean inheritsPayRun(StoredPayoutOrBuilder replacement) {
+        PayoutEvidence evidence = replacement.getEvidence();
+        return state.isPayRunUnknown(replacement)
+                && (!PayoutRules.isKnownOnlyFromReceipt(replacement)
+                        || evidence.getIdempotencyKey().equals(Reissues.deriveKey(evidence.getReplaces())));
     }
 
     /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */
