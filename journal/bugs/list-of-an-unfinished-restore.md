@@ -12,7 +12,9 @@ With only that change, `export` on a local cluster ended with `connection_failed
 
 **Cost.** `export` and `audit` are unavailable until the bank's lag bound has passed after the fence confirmation, and for as long as the bank's log cannot be read.
 
-**Remains.** Reads of a payout or an account that the shard knows are answered from the rows so far. Refusing them was not tried: every account would be unreadable for that time.
-`UnfinishedRestoreTest.answersNoPartialListOfAnAccount` shows it, and is expected to fail. Lists, like sums, are also answered until old disks have been detected.
+**Reads of one account or payout** had the same fault: a payout that had been resolved as paid was shown as `pending`. Every node now refuses them for the same time, and the refusal names the cause.
+Payouts that are uncertain, have a conflict or are known only from a receipt are still shown, because the review of contradictions needs them. The cost is that no account of the shard can be read meanwhile.
 
-**Tests.** `UnfinishedRestoreTest.refusesListsUntilTheReceiptsAreRead` and `RestoreExportTest`.
+Lists, sums and known rows are still answered until old disks have been detected.
+
+**Tests.** `UnfinishedRestoreTest` and `RestoreExportTest`.

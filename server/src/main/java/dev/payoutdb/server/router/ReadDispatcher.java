@@ -269,6 +269,7 @@ final class ReadDispatcher {
             case TOKEN_LOST -> failRead(read, RouterError.createTokenLost(read.shard, result.getLedgerEpoch()));
             case TOKEN_INVALID -> failRead(read, RouterError.createInvalidToken(read.shard));
             case TOKEN_NOT_REACHED, TOO_STALE, OVERLOADED, UNAVAILABLE, UNRECOGNIZED -> {
+                read.recoveryUnfinished |= result.getRecoveryUnfinished();
                 read.restorePossible |= result.getRestorePossible();
                 read.recordRefusal(result.getStatus(), nowMs - batch.sentAtMs);
                 routeRead(read, nowMs);
@@ -333,15 +334,18 @@ final class ReadDispatcher {
         }
     }
 
+    private RouterError createRefusal(ShardRead read) {
+        if (!read.restorePossible && !read.recoveryUnfinished) {
+            return RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
+        }
+        String message = read.restorePossible
+                ? "Shard %d cannot tell yet that this does not exist. %s".formatted(read.shard, Ledger.POSSIBLE_RESTORE_CAUSE)
+                : "After a restore or a forced failover, shard %d cannot tell yet which payouts were sent. See what it waits for: payoutdb ledger list --open".formatted(read.shard);
+        return RouterError.createRefusal(ErrorCode.SHARD_UNAVAILABLE, message, false, environment.random());
+    }
+
     private void refuseRead(ShardRead read) {
-        RouterError error = read.restorePossible
-                ? RouterError.createRefusal(
-                        ErrorCode.SHARD_UNAVAILABLE,
-                        "Shard %d cannot tell yet that this does not exist. %s"
-                                .formatted(read.shard, Ledger.POSSIBLE_RESTORE_CAUSE),
-                        false,
-                        environment.random())
-                : RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
+        RouterError error = createRefusal(read);
         refusalCounters
                 .computeIfAbsent(
                         error.code(),

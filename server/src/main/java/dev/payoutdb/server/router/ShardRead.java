@@ -51,6 +51,8 @@ final class ShardRead {
     ReadResult.Status lastRefusal = ReadResult.Status.UNAVAILABLE;
     /** A node lacks the row, and waits for the bank's receipt log. */
     boolean restorePossible;
+    /** A node's rows may omit payments, because a restore or a forced failover has not read the bank's log. */
+    boolean recoveryUnfinished;
     /** A follower refused because its state was too old. */
     boolean wasBehind;
     /** A follower waited for its log without success. The primary is next, unless a follower can answer at once. */

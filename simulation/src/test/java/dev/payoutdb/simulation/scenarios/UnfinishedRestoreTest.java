@@ -63,19 +63,23 @@ class UnfinishedRestoreTest extends ForcedScenario {
                 .contains(2);
     }
 
-    @Test
-    @ExpectedToFail(value = "Only a read that finds nothing is refused", withExceptions = AssertionError.class)
-    void answersNoPartialListOfAnAccount() {
-        List<Result<PayoutPage>> results = new ArrayList<>();
-        runSetUp(() -> {
-            restoreWithBankDisconnected(2);
-            createSession().listAccountPayouts(ACCOUNT_ID, 10, ZERO_BUDGET, response -> results.add(response.result()));
-            runUntil("the list is answered", () -> !results.isEmpty());
-            setBankConnected(true);
-            confirmAndSignOff();
-        });
+    private Result<PayoutPage> listAccountPayouts() {
+        return awaitResult(onResult -> createSession().listAccountPayouts(ACCOUNT_ID, 10, ZERO_BUDGET, response -> onResult.accept(response.result())));
+    }
 
-        Results.findValue(results.getFirst())
-                .ifPresent(page -> assertThat(page.payouts()).hasSize(2));
+    @SeededTest
+    void answersNoPartialListOfAnAccount(long seed) {
+        restoreWithBankDisconnected(seed);
+        String survivingKey = getModel().getAccountPayouts(ACCOUNT_ID).getFirst().getEvidence().getIdempotencyKey();
+
+        assertError(listAccountPayouts(), ErrorCode.SHARD_UNAVAILABLE);
+        assertThat(tryRead(createSession(), survivingKey, ZERO_BUDGET).toString()).contains("cannot tell yet which payouts were sent");
+
+        setBankConnected(true);
+        operator.confirmFence(0, getNewestLedger().getEpoch());
+        runUntil("nothing blocks the sign-off", getNewestLedger()::isReadyForSignOff);
+
+        awaitState(survivingKey, PayoutState.PAID);
+        assertThat(Results.findValue(listAccountPayouts()).orElseThrow().payouts()).hasSize(2);
     }
 }

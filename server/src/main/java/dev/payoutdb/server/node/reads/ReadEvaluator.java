@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.reads;
 
+import dev.payoutdb.server.node.state.PayoutRules;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
@@ -152,14 +154,18 @@ final class ReadEvaluator {
             PendingRead read, long currentPosition, ProvenTime provenTime, long nowNanos) {
         ReadQuery query = read.query;
         ReadResult.Builder result = ReadResult.newBuilder();
-        if (findRows(query, result)) {
+        boolean isFound = findRows(query, result);
+        if (!state.areClaimsComplete() && !(isFound && isServedDuringRecovery(query, result))) {
+            return ReadResult.newBuilder().setStatus(ReadResult.Status.UNAVAILABLE).setRecoveryUnfinished(state.hasLostRecords()).setRestorePossible(state.isRestorePossible());
+        }
+        if (isFound) {
             provenTime.getStaleness(nowNanos, TimeUnit.MICROSECONDS).ifPresent(result::setStalenessUs);
             return result.setStatus(ReadResult.Status.FOUND)
                     .setOriginFingerprint(state.getOriginFingerprint())
                     .setCurrentEpoch(state.getApplied().getEpoch())
                     .setCurrentPosition(currentPosition);
         }
-        // After a forced failover or a possible restore, an absent payout may well have been paid.
+        // After a possible restore, an absent payout may well have been paid.
         if (!state.isHistoryComplete()) {
             return result.setStatus(ReadResult.Status.UNAVAILABLE).setRestorePossible(state.isRestorePossible());
         }
@@ -168,6 +174,23 @@ final class ReadEvaluator {
         }
         return result.setStatus(ReadResult.Status.NOT_FOUND)
                 .setMayBeLost(query.getKind() == ReadQuery.Kind.CLAIM && state.hasLostRecords());
+    }
+
+    /**
+     * Until a restore or a forced failover has read the bank's log, a surviving row may omit payments. Only the payouts that an
+     * operator reviews meanwhile are shown.
+     */
+    private static boolean isServedDuringRecovery(ReadQuery query, ReadResult.Builder found) {
+        return switch (query.getKind()) {
+            case ACCOUNT, ACCOUNT_PAYOUTS -> false;
+            case PAYOUT -> {
+                StoredPayout payout = found.getPayouts(0);
+                yield payout.getState() == PayoutState.UNCERTAIN
+                        || payout.getConflictOpen()
+                        || PayoutRules.isKnownOnlyFromReceipt(payout);
+            }
+            case CLAIM, TOKEN_ONLY, UNRECOGNIZED -> true;
+        };
     }
 
     /** Adds the rows that {@code query} asks for to {@code result}, and returns whether they exist. */
