@@ -32,14 +32,15 @@ class RepeatedReissueTest {
                 .contains("1 precondition_failed", "k3");
     }
 
-    /** The last case is the unneeded replacement of a payout that the bank paid late. */
+    /** The last two cases are the unneeded replacement of a payout that the bank paid late. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "'state': 'paid'",
                 "'state': 'pending', 'owed': true",
                 "'state': 'declined', 'write_off': {'actor': 'a', 'reason': 'r'}",
-                "'state': 'cancelled'"
+                "'state': 'cancelled'",
+                "'state': 'cancelled', 'cancellation': {'actor': 'a', 'reason': 'r'}, 'cancellation_group': 'superseded'"
             })
     void succeedsIfLastReplacementNeedsNoReissue(String fields) throws IOException {
         assertThat(repeatReissue(fields, ScriptedRouter.NOT_FOUND).expectExit(0).output())

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.operator;
 
+import dev.payoutdb.client.model.CancellationGroup;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.payoutdb.cli.support.PayoutLookup;
@@ -86,7 +87,7 @@ public final class ReissueCommand extends KeyActionCommand {
 
     private static Optional<Problem> findFailure(Payout lastReplacement) {
         PayoutState state = lastReplacement.state();
-        boolean isCancelledOnRequest = lastReplacement.cancellation() != null && lastReplacement.writeOff() == null;
+        boolean isCancelledOnRequest = lastReplacement.cancellation() != null && lastReplacement.writeOff() == null && lastReplacement.cancellationGroup() != CancellationGroup.SUPERSEDED;
         if ((state != PayoutState.DECLINED && state != PayoutState.CANCELLED)
                 || (!lastReplacement.owed() && !isCancelledOnRequest)) {
             return Optional.empty();
