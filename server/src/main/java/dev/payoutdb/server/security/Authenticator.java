@@ -84,6 +84,10 @@ public final class Authenticator {
                 : Optional.ofNullable(failure);
     }
 
+    public boolean awaitsClusterRevocations() {
+        return awaitsClusterRevocations;
+    }
+
     /** Returns the token hashes that the file lists as revoked. */
     public List<String> getFileRevocations() {
         return fileRevocations;
