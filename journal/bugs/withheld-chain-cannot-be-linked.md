@@ -12,9 +12,6 @@ its earlier payouts are removed, so the wage can be reissued if that replacement
 
 **Rejected.** Without the conflict, nothing would stop a second replacement where the key stands for an invalid receipt. Keeping it after the link would leave a false alarm.
 
-**Remains.** A settlement does not say which contradiction a key belongs to. So the conflicts stay for an operator if a forced ledger has an invalid receipt that needs keys, or more
-contradictions than it lists. The wage is not owed even then. A lost replacement is still refused after a write-off of its original.
-Neither fix was tried. The first changes how records are applied, and so needs a new rules version. The second needs an exception to the promise that a written-off payout gets no replacement.
-Three tests of `LostReplacementTest` are expected to fail: `removesTheConflictOfALinkedChainBesideAnInvalidReceipt`, `removesTheConflictOfALinkedChainBeside100OtherContradictions` and `linksAChainWhoseFirstPayoutIsWrittenOff`.
+Two cases needed further fixes: [a written-off original](write-off-blocks-lost-replacement.md), and [other contradictions](linked-chain-keeps-its-conflicts.md).
 
 **Test.** `LostReplacementTest.linksAChainWhoseKeysAnOperatorHasWithheld`, with two lengths of chain, and with the first payout kept or lost. `refusesToReplaceAWithheldKeyByOneThatWouldBeSent` guards the other side.

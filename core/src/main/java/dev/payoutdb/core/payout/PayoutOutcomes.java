@@ -95,10 +95,14 @@ public final class PayoutOutcomes {
     }
 
     /**
-     * Returns {@code original} without the dispute that withholding its chain's keys has caused. That dispute is no
-     * obstacle for a replacement whose key is withheld too, because it is never sent.
+     * As {@link #findReplacementRefusal}, for a replacement whose key is withheld. It is never sent, so neither a write-off nor
+     * the dispute of its chain's withheld keys is an obstacle.
      */
-    public static StoredPayout omitWithheldKeyDispute(StoredPayout original) {
+    public static Optional<String> findWithheldReplacementRefusal(StoredPayout original) {
+        return findReplacementRefusal(omitWithheldKeyDispute(original).toBuilder().clearWrittenOffBy());
+    }
+
+    private static StoredPayout omitWithheldKeyDispute(StoredPayout original) {
         List<ConflictingReceipt> identified = listIdentifiedConflicts(original);
         return identified.size() == original.getConflictingReceiptsCount()
                 ? original

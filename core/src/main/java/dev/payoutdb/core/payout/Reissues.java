@@ -32,7 +32,7 @@ public final class Reissues {
         }
         return original.getReplacedBy().equals(deriveKey(original.getEvidence().getIdempotencyKey()))
                 ? Optional.empty()
-                : PayoutOutcomes.findReplacementRefusal(PayoutOutcomes.omitWithheldKeyDispute(original));
+                : PayoutOutcomes.findWithheldReplacementRefusal(original);
     }
 
     /** Returns whether {@code payout} is an unresolved reissue. No client has its request, but the payout that it replaces may. */

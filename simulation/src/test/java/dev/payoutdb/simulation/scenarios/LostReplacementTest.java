@@ -100,67 +100,80 @@ class LostReplacementTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A written-off payout gets no replacement", withExceptions = AssertionError.class)
     void linksAChainWhoseFirstPayoutIsWrittenOff() {
-        List<PayoutRequest> lostLinks = new ArrayList<>();
-        runSetUp(() -> {
-            lostLinks.add(loseMiddleOfChain(() -> {}));
-            String firstKey = lostLinks.getFirst().getReplaces();
-            OperatorAction.Builder writeOff = OperatorAction.newBuilder()
-                    .setWriteOffIdempotencyKey(firstKey)
-                    .setAttribution(
-                            Attribution.newBuilder().setActor("operator").setReason("paid"));
-            operator.requestAction(0, writeOff, _ -> {});
-            awaitPayout(firstKey, StoredPayout::hasWrittenOffBy);
-        });
+        PayoutRequest lostLink = loseMiddleOfChain(() -> {});
+        settleChain(lostLink, List.of());
+        String firstKey = lostLink.getReplaces();
+        OperatorAction.Builder writeOff = OperatorAction.newBuilder()
+                .setWriteOffIdempotencyKey(firstKey)
+                .setAttribution(Attribution.newBuilder().setActor("operator").setReason("paid"));
+        operator.requestAction(0, writeOff, _ -> {});
 
-        assertThat(tryWrite(createSession(), lostLinks.getFirst())).isInstanceOf(Result.Success.class);
+        assertThat(Reissues.findRefusal(awaitPayout(firstKey, StoredPayout::hasWrittenOffBy))).isEmpty();
+        assertError(tryWrite(createSession(), lostLink.toBuilder().setIdempotencyKey("second").build()), ErrorCode.INVALID_REQUEST);
+        assertThat(tryWrite(createSession(), lostLink)).isInstanceOf(Result.Success.class);
+
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(readPayout(lostLink.getIdempotencyKey()).getReplacedBy()).isNotEmpty();
+        assertThat(bank.getReceipts()).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(value = "A withheld key does not name its contradiction", withExceptions = AssertionError.class)
     void removesTheConflictOfALinkedChainBesideAnInvalidReceipt() {
-        assertLinkRemovesConflict(() -> {
-            String key = write(createSession(), clients.createRequest("other-account"));
-            bank.invalidateReceiptAndKey(key);
-        });
+        PayoutRequest lostLink = loseMiddleOfChain(this::writePayoutWithInvalidReceipt);
+        operator.settleContradictions(0, getNewestLedger().getEpoch(), List.copyOf(bank.getKeysMissingFromInvalidReceipts()), List.of());
+        cluster.runFor(1_000);
+        settleChain(lostLink, List.of());
+
+        assertThat(linkChain(lostLink).getConflictingReceiptsList()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "A ledger lists only 100 contradictions", withExceptions = AssertionError.class)
+    void keepsTheConflictOfAKeyThatWasNamedForAnInvalidReceipt() {
+        PayoutRequest lostLink = loseMiddleOfChain(this::writePayoutWithInvalidReceipt);
+        settleChain(lostLink, List.copyOf(bank.getKeysMissingFromInvalidReceipts()));
+
+        assertThat(linkChain(lostLink)).matches(PayoutOutcomes::mayBePaid);
+    }
+
+    @Test
     void removesTheConflictOfALinkedChainBeside100OtherContradictions() {
-        assertLinkRemovesConflict(() -> {
+        PayoutRequest lostLink = loseMiddleOfChain(() -> {
             for (int index = 0; index < 100; index++) {
                 write(createSession(), writeAndCancel(clients.createRequest("other-account-" + index)));
             }
         });
+        settleChain(lostLink, List.of());
+
+        assertThat(linkChain(lostLink).getConflictingReceiptsList()).isEmpty();
     }
 
-    private void assertLinkRemovesConflict(Runnable writeOtherPayouts) {
-        List<StoredPayout> firstPayouts = new ArrayList<>();
-        runSetUp(() -> {
-            PayoutRequest lostLink = loseMiddleOfChain(writeOtherPayouts);
-            write(createSession(), lostLink);
-            firstPayouts.add(readPayout(lostLink.getReplaces()));
-        });
-
-        assertThat(firstPayouts.getFirst().getConflictingReceiptsList()).isEmpty();
+    private void writePayoutWithInvalidReceipt() {
+        bank.invalidateReceiptAndKey(write(createSession(), clients.createRequest("other-account")));
     }
 
-    /**
-     * Loses the second of a chain's three payouts and those of {@code writeOtherPayouts}, and withholds the keys as the runbook
-     * says. Returns the request of the second.
-     */
+    /** Returns the chain's first payout. */
+    private StoredPayout linkChain(PayoutRequest lostLink) {
+        assertThat(readPayout(lostLink.getReplaces())).matches(PayoutOutcomes::mayBePaid);
+        write(createSession(), lostLink);
+        return readPayout(lostLink.getReplaces());
+    }
+
+    /** Loses the second of a chain's three payouts and those of {@code writeOtherPayouts}. Returns the request of the second. */
     private PayoutRequest loseMiddleOfChain(Runnable writeOtherPayouts) {
         startWithBankDisconnected(1);
         PayoutRequest lostLink = writeAndCancel(createRequest());
         cluster.runFor(1_000);
         stallReplication();
         writeOtherPayouts.run();
-        List<String> withheldKeys = new ArrayList<>(bank.getKeysMissingFromInvalidReceipts());
-        withheldKeys.addAll(List.of(lostLink.getReplaces(), lostLink.getIdempotencyKey()));
-        payAndLoseEast(writeAndCancel(lostLink), withheldKeys);
+        payAndForceFailover(writeAndCancel(lostLink));
         return lostLink;
+    }
+
+    private void settleChain(PayoutRequest lostLink, List<String> otherKeys) {
+        List<String> withheldKeys = new ArrayList<>(otherKeys);
+        withheldKeys.addAll(List.of(lostLink.getReplaces(), lostLink.getIdempotencyKey()));
+        settleAndSignOff(lostLink.getAccountId(), withheldKeys);
     }
 
     private void startWithBankDisconnected(long seed) {
@@ -181,6 +194,11 @@ class LostReplacementTest extends ForcedScenario {
     }
 
     private void payAndLoseEast(PayoutRequest request, List<String> withheldKeys) {
+        payAndForceFailover(request);
+        settleAndSignOff(request.getAccountId(), withheldKeys);
+    }
+
+    private void payAndForceFailover(PayoutRequest request) {
         setBankConnected(true);
         awaitReceipts(List.of(write(createSession(), request)));
         loseEast();
@@ -188,7 +206,10 @@ class LostReplacementTest extends ForcedScenario {
         runUntil(
                 "the contradiction is recorded",
                 () -> !getNewestLedger().getContradictions().isEmpty());
-        operator.settleContradictions(0, getNewestLedger().getEpoch(), withheldKeys, List.of(request.getAccountId()));
+    }
+
+    private void settleAndSignOff(String accountId, List<String> withheldKeys) {
+        operator.settleContradictions(0, getNewestLedger().getEpoch(), withheldKeys, List.of(accountId));
         confirmAndSignOff();
     }
 }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
@@ -130,6 +131,14 @@ public final class Ledger {
 
     private long countUnresolved(Predicate<PayoutState> stateFilter) {
         return totals.count((state, gapStatus) -> gapStatus == GapStatus.UNRESOLVED && stateFilter.test(state));
+    }
+
+    /** A ledger of the rules before version 4 shows such a receipt only among its listed contradictions. */
+    boolean mayHaveUnidentifiedReceipt() {
+        return PayoutReturns.isOfEarlierRules(this)
+                ? (row.getContradictionCount() > row.getContradictionsCount()
+                        || row.getContradictionsList().stream().anyMatch(Contradiction::getNeedsKeys))
+                : row.getHasUnidentifiedReceipt();
     }
 
     public long getContradictionCount() {

@@ -300,6 +300,20 @@ public final class LedgerBook {
         return withheldKeys.contains(idempotencyKey);
     }
 
+    /** Returns whether an operator has yet to name the keys of an invalid receipt. */
+    boolean needsKeys() {
+        return openLedgers.stream().anyMatch(ledger -> ledger.row.getNeedsKeys());
+    }
+
+    /** Returns whether {@code withheldKey} may be the key of an invalid receipt, or one that such a receipt replaces. */
+    boolean mayHaveUnidentifiedReceipt(String withheldKey) {
+        List<Ledger> forcedLedgers = ledgers.values().stream().filter(Ledger::isForced).toList();
+        return forcedLedgers.stream().anyMatch(Ledger::mayHaveUnidentifiedReceipt)
+                && (needsKeys()
+                        || forcedLedgers.stream().anyMatch(PayoutReturns::isOfEarlierRules)
+                        || ledgers.values().stream().anyMatch(ledger -> ledger.row.getUnidentifiedReceiptKeysList().contains(withheldKey)));
+    }
+
     void withholdKey(Ledger forced, String idempotencyKey) {
         if (withheldKeys.add(idempotencyKey)) {
             getForUpdate(forced.getEpoch()).row.addWithheldKeys(idempotencyKey);

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.state;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Contradiction;
@@ -210,7 +212,7 @@ final class LedgerTransitions {
             ledger.row.addContradictions(contradiction);
         }
         if (contradiction.getNeedsKeys()) {
-            ledger.row.setNeedsKeys(true);
+            ledger.row.setNeedsKeys(true).setHasUnidentifiedReceipt(!PayoutReturns.isOfEarlierRules(ledger));
         }
         if (!contradiction.getWithheldAccountId().isEmpty()) {
             state.ledgers.withholdAccount(ledger, contradiction.getWithheldAccountId());
@@ -258,6 +260,16 @@ final class LedgerTransitions {
         }
     }
 
+    /** The keys of a settlement are only those of lost chains if it releases accounts, and no invalid receipt awaits its keys. */
+    private void recordUnidentifiedReceiptKeys(Ledger ledger, OperatorAction settlement) {
+        if (!PayoutReturns.isOfEarlierRules(ledger)
+                && (settlement.getReleaseAccountIdsCount() == 0 || state.ledgers.needsKeys())) {
+            Set<String> keys = new LinkedHashSet<>(ledger.row.getUnidentifiedReceiptKeysList());
+            keys.addAll(settlement.getWithholdKeys().getIdempotencyKeysList());
+            ledger.row.clearUnidentifiedReceiptKeys().addAllUnidentifiedReceiptKeys(keys);
+        }
+    }
+
     void applySettlement(OperatorAction action, RecordStamp stamp) {
         Ledger ledger = state.ledgers.getForUpdate(action.getSettleContradictionsLedgerEpoch());
         StoredLedger.Builder row = ledger.row;
@@ -266,6 +278,7 @@ final class LedgerTransitions {
                 row.getSettledContradictionCount(),
                 row.getContradictionCount()));
         action.getWithholdKeys().getIdempotencyKeysList().forEach(key -> withholdKey(Optional.of(ledger), key, stamp));
+        recordUnidentifiedReceiptKeys(ledger, action);
         // The operator's statement does not cover a contradiction that was found after the review.
         if (action.getReviewedContradictionCount() >= row.getContradictionCount()) {
             row.setNeedsKeys(row.getNeedsKeys() && !action.hasWithholdKeys());

@@ -22,11 +22,10 @@ public final class ReplacementRules {
                     "The payout %s has state=pending. If its cancellation was lost, cancel it again and then repeat this request. Without the repetition, the worker gets neither payout."
                             .formatted(original.getEvidence().getIdempotencyKey()));
         }
-        StoredPayout checked =
-                state.ledgers.isWithheld(replacementKey) ? PayoutOutcomes.omitWithheldKeyDispute(original) : original;
-        return PayoutOutcomes.findReplacementRefusal(checked)
-                .or(() -> findCountermand(
-                        state, replacementKey, original.getEvidence().getIdempotencyKey()))
+        Optional<String> refusal = state.ledgers.isWithheld(replacementKey)
+                ? PayoutOutcomes.findWithheldReplacementRefusal(original)
+                : PayoutOutcomes.findReplacementRefusal(original).or(() -> findCountermand(state, replacementKey, original.getEvidence().getIdempotencyKey()));
+        return refusal
                 .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey))
                 .or(() -> findUnknownSenderRefusal(state, original, replacementKey));
     }

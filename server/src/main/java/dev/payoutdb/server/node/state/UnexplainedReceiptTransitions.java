@@ -68,22 +68,14 @@ final class UnexplainedReceiptTransitions {
                 || evidence.getReplaces().isEmpty()
                 || state.getPayoutView(evidence.getIdempotencyKey())
                         .getReplacedBy()
-                        .isEmpty()
-                || state.ledgers.getAll().stream()
-                        .anyMatch(UnexplainedReceiptTransitions::mayHaveUnidentifiedReceipt)) {
+.isEmpty()) {
             return;
         }
         for (StoredPayoutOrBuilder member = state.findReplacedPayout(evidence);
                 member != null;
                 member = state.findReplacedPayout(member.getEvidence())) {
-            results.removeUnidentifiedConflict(member, stamp);
+if (!state.ledgers.mayHaveUnidentifiedReceipt(member.getEvidence().getIdempotencyKey())) { results.removeUnidentifiedConflict(member, stamp); }
         }
-    }
-
-    private static boolean mayHaveUnidentifiedReceipt(Ledger ledger) {
-        return ledger.isForced()
-                && (ledger.row.getContradictionCount() > ledger.row.getContradictionsCount()
-                        || ledger.row.getContradictionsList().stream().anyMatch(Contradiction::getNeedsKeys));
     }
 
     /** The receipt of the same payment settles the payout. Any other is a conflict, which an operator must review. */
