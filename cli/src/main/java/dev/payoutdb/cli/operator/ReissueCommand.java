@@ -1,11 +1,11 @@
 package dev.payoutdb.cli.operator;
 
-import dev.payoutdb.client.model.CancellationGroup;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Problem;
@@ -87,7 +87,9 @@ public final class ReissueCommand extends KeyActionCommand {
 
     private static Optional<Problem> findFailure(Payout lastReplacement) {
         PayoutState state = lastReplacement.state();
-        boolean isCancelledOnRequest = lastReplacement.cancellation() != null && lastReplacement.writeOff() == null && lastReplacement.cancellationGroup() != CancellationGroup.SUPERSEDED;
+        boolean isCancelledOnRequest = lastReplacement.cancellation() != null
+                && lastReplacement.writeOff() == null
+                && lastReplacement.cancellationGroup() != CancellationGroup.SUPERSEDED;
         if ((state != PayoutState.DECLINED && state != PayoutState.CANCELLED)
                 || (!lastReplacement.owed() && !isCancelledOnRequest)) {
             return Optional.empty();

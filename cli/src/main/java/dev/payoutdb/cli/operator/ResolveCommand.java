@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.operator;
 
-import dev.payoutdb.client.model.GapLedger;
 import com.google.common.collect.Lists;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -15,6 +14,7 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
@@ -91,7 +91,9 @@ final class ResolveCommand extends OperatorCommand {
                     batch -> planChanges(
                             batch,
                             findPayouts(client, Lists.transform(batch, BankAnswer::resolution)),
-changes, operator, terminal));
+                            changes,
+                            operator,
+                            terminal));
             if (isDryRun) {
                 terminal.printNote("Dry run: nothing was changed. It would close: " + describePlan());
             } else if (!plannedSums.isEmpty()) {
@@ -126,7 +128,11 @@ changes, operator, terminal));
 
     /** A payout that has the requested state already is no failure, so the command can be run again. */
     private synchronized void planChanges(
-            List<BankAnswer> answers, Map<String, Payout> payouts, SpillFile<Resolution> changes, OperatorClient operator, Terminal terminal) {
+            List<BankAnswer> answers,
+            Map<String, Payout> payouts,
+            SpillFile<Resolution> changes,
+            OperatorClient operator,
+            Terminal terminal) {
         for (BankAnswer bankAnswer : answers) {
             Resolution answer = bankAnswer.resolution();
             Payout payout = payouts.get(answer.idempotencyKey());
@@ -138,11 +144,14 @@ changes, operator, terminal));
             if (mismatch.isPresent()) {
                 recordFailure(answer, mismatch.get(), ExitCodes.ATTENTION, terminal);
             } else if (payout.state() != answer.state()) {
-                boolean mayBeRepetition = payout.state() == PayoutState.PENDING && awaitsLostOrders(operator, payout.commit().shard());
+                boolean mayBeRepetition = payout.state() == PayoutState.PENDING
+                        && awaitsLostOrders(operator, payout.commit().shard());
                 String refusal = mayBeRepetition ? "" : findRefusal(answer, payout);
                 if (refusal.isEmpty()) {
                     // Only the shard can tell whether the file's version is from its lost records.
-                    long version = answer.expectedVersion() == ResolutionFile.CURRENT_VERSION ? payout.version() : answer.expectedVersion();
+                    long version = answer.expectedVersion() == ResolutionFile.CURRENT_VERSION
+                            ? payout.version()
+                            : answer.expectedVersion();
                     changes.append(new Resolution(
                             answer.idempotencyKey(), answer.state(), version, answer.bankConfirmation()));
                     plannedSums
@@ -157,7 +166,8 @@ changes, operator, terminal));
     }
 
     private boolean awaitsLostOrders(OperatorClient operator, int shard) {
-        return awaitsLostOrdersByShard.computeIfAbsent(shard, _ -> operator.listLedgers(shard).stream().anyMatch(GapLedger::awaitsResume));
+        return awaitsLostOrdersByShard.computeIfAbsent(
+                shard, _ -> operator.listLedgers(shard).stream().anyMatch(GapLedger::awaitsResume));
     }
 
     /** Returns why the shard would refuse {@code answer}, or an empty string. */

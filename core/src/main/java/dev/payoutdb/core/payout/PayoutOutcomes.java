@@ -99,7 +99,8 @@ public final class PayoutOutcomes {
      * the dispute of its chain's withheld keys is an obstacle.
      */
     public static Optional<String> findWithheldReplacementRefusal(StoredPayout original) {
-        return findReplacementRefusal(omitWithheldKeyDispute(original).toBuilder().clearWrittenOffBy());
+        return findReplacementRefusal(
+                omitWithheldKeyDispute(original).toBuilder().clearWrittenOffBy());
     }
 
     private static StoredPayout omitWithheldKeyDispute(StoredPayout original) {

@@ -339,8 +339,10 @@ final class ReadDispatcher {
             return RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
         }
         String message = read.restorePossible
-                ? "Shard %d cannot tell yet that this does not exist. %s".formatted(read.shard, Ledger.POSSIBLE_RESTORE_CAUSE)
-                : "After a restore or a forced failover, shard %d cannot tell yet which payouts were sent. See what it waits for: payoutdb ledger list --open".formatted(read.shard);
+                ? "Shard %d cannot tell yet that this does not exist. %s"
+                        .formatted(read.shard, Ledger.POSSIBLE_RESTORE_CAUSE)
+                : "After a restore or a forced failover, shard %d cannot tell yet which payouts were sent. See what it waits for: payoutdb ledger list --open"
+                        .formatted(read.shard);
         return RouterError.createRefusal(ErrorCode.SHARD_UNAVAILABLE, message, false, environment.random());
     }
 

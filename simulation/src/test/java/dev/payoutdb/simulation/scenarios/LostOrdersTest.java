@@ -1,12 +1,8 @@
 package dev.payoutdb.simulation.scenarios;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.payoutdb.core.payout.Reissues;
-import dev.payoutdb.simulation.external.BankFaults;
-import dev.payoutdb.core.proto.StoredPayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.Attribution;
@@ -15,14 +11,18 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {

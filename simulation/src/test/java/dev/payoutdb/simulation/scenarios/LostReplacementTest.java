@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced failover loses payouts that were cancelled, and rebuilds only their paid replacement. */
 class LostReplacementTest extends ForcedScenario {
@@ -109,8 +108,13 @@ class LostReplacementTest extends ForcedScenario {
                 .setAttribution(Attribution.newBuilder().setActor("operator").setReason("paid"));
         operator.requestAction(0, writeOff, _ -> {});
 
-        assertThat(Reissues.findRefusal(awaitPayout(firstKey, StoredPayout::hasWrittenOffBy))).isEmpty();
-        assertError(tryWrite(createSession(), lostLink.toBuilder().setIdempotencyKey("second").build()), ErrorCode.INVALID_REQUEST);
+        assertThat(Reissues.findRefusal(awaitPayout(firstKey, StoredPayout::hasWrittenOffBy)))
+                .isEmpty();
+        assertError(
+                tryWrite(
+                        createSession(),
+                        lostLink.toBuilder().setIdempotencyKey("second").build()),
+                ErrorCode.INVALID_REQUEST);
         assertThat(tryWrite(createSession(), lostLink)).isInstanceOf(Result.Success.class);
 
         cluster.runFor(OBSERVATION_MS);
@@ -121,7 +125,8 @@ class LostReplacementTest extends ForcedScenario {
     @Test
     void removesTheConflictOfALinkedChainBesideAnInvalidReceipt() {
         PayoutRequest lostLink = loseMiddleOfChain(this::writePayoutWithInvalidReceipt);
-        operator.settleContradictions(0, getNewestLedger().getEpoch(), List.copyOf(bank.getKeysMissingFromInvalidReceipts()), List.of());
+        operator.settleContradictions(
+                0, getNewestLedger().getEpoch(), List.copyOf(bank.getKeysMissingFromInvalidReceipts()), List.of());
         cluster.runFor(1_000);
         settleChain(lostLink, List.of());
 

@@ -10,10 +10,7 @@ import dev.payoutdb.server.router.PayoutPage;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.workload.Results;
-import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored shard has one of an account's two paid payouts, and has not read the receipt of the other. */
 class UnfinishedRestoreTest extends ForcedScenario {
@@ -64,22 +61,29 @@ class UnfinishedRestoreTest extends ForcedScenario {
     }
 
     private Result<PayoutPage> listAccountPayouts() {
-        return awaitResult(onResult -> createSession().listAccountPayouts(ACCOUNT_ID, 10, ZERO_BUDGET, response -> onResult.accept(response.result())));
+        return awaitResult(onResult -> createSession()
+                .listAccountPayouts(ACCOUNT_ID, 10, ZERO_BUDGET, response -> onResult.accept(response.result())));
     }
 
     @SeededTest
     void answersNoPartialListOfAnAccount(long seed) {
         restoreWithBankDisconnected(seed);
-        String survivingKey = getModel().getAccountPayouts(ACCOUNT_ID).getFirst().getEvidence().getIdempotencyKey();
+        String survivingKey = getModel()
+                .getAccountPayouts(ACCOUNT_ID)
+                .getFirst()
+                .getEvidence()
+                .getIdempotencyKey();
 
         assertError(listAccountPayouts(), ErrorCode.SHARD_UNAVAILABLE);
-        assertThat(tryRead(createSession(), survivingKey, ZERO_BUDGET).toString()).contains("cannot tell yet which payouts were sent");
+        assertThat(tryRead(createSession(), survivingKey, ZERO_BUDGET).toString())
+                .contains("cannot tell yet which payouts were sent");
 
         setBankConnected(true);
         operator.confirmFence(0, getNewestLedger().getEpoch());
         runUntil("nothing blocks the sign-off", getNewestLedger()::isReadyForSignOff);
 
         awaitState(survivingKey, PayoutState.PAID);
-        assertThat(Results.findValue(listAccountPayouts()).orElseThrow().payouts()).hasSize(2);
+        assertThat(Results.findValue(listAccountPayouts()).orElseThrow().payouts())
+                .hasSize(2);
     }
 }

@@ -1,12 +1,12 @@
 package dev.payoutdb.server.node.reads;
 
-import dev.payoutdb.server.node.state.PayoutRules;
-import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.TokenCheck;
 import java.util.concurrent.TimeUnit;
@@ -156,7 +156,10 @@ final class ReadEvaluator {
         ReadResult.Builder result = ReadResult.newBuilder();
         boolean isFound = findRows(query, result);
         if (!state.areClaimsComplete() && !(isFound && isServedDuringRecovery(query, result))) {
-            return ReadResult.newBuilder().setStatus(ReadResult.Status.UNAVAILABLE).setRecoveryUnfinished(state.hasLostRecords()).setRestorePossible(state.isRestorePossible());
+            return ReadResult.newBuilder()
+                    .setStatus(ReadResult.Status.UNAVAILABLE)
+                    .setRecoveryUnfinished(state.hasLostRecords())
+                    .setRestorePossible(state.isRestorePossible());
         }
         if (isFound) {
             provenTime.getStaleness(nowNanos, TimeUnit.MICROSECONDS).ifPresent(result::setStalenessUs);

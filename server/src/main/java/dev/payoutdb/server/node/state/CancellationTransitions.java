@@ -1,12 +1,12 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;

@@ -1,7 +1,7 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.payout.EpochStarts;
+import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutState;

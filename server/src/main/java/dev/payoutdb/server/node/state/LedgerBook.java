@@ -203,7 +203,8 @@ public final class LedgerBook {
 
     /** Returns whether {@code version} may be from the lost records whose orders are being repeated. */
     boolean mayBeLostVersion(long version) {
-        return ledgers.values().stream().anyMatch(ledger -> ledger.row.getAwaitsResume() && version > ledger.getEndPosition());
+        return ledgers.values().stream()
+                .anyMatch(ledger -> ledger.row.getAwaitsResume() && version > ledger.getEndPosition());
     }
 
     /** Returns whether an order may be the repetition of a lost one. Orders are accepted shortly before the sign-off too. */
@@ -307,11 +308,15 @@ public final class LedgerBook {
 
     /** Returns whether {@code withheldKey} may be the key of an invalid receipt, or one that such a receipt replaces. */
     boolean mayHaveUnidentifiedReceipt(String withheldKey) {
-        List<Ledger> forcedLedgers = ledgers.values().stream().filter(Ledger::isForced).toList();
+        List<Ledger> forcedLedgers =
+                ledgers.values().stream().filter(Ledger::isForced).toList();
         return forcedLedgers.stream().anyMatch(Ledger::mayHaveUnidentifiedReceipt)
                 && (needsKeys()
                         || forcedLedgers.stream().anyMatch(PayoutReturns::isOfEarlierRules)
-                        || ledgers.values().stream().anyMatch(ledger -> ledger.row.getUnidentifiedReceiptKeysList().contains(withheldKey)));
+                        || ledgers.values().stream()
+                                .anyMatch(ledger -> ledger.row
+                                        .getUnidentifiedReceiptKeysList()
+                                        .contains(withheldKey)));
     }
 
     void withholdKey(Ledger forced, String idempotencyKey) {

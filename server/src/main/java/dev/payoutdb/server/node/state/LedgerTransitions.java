@@ -1,7 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Contradiction;
@@ -15,8 +13,10 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Applies the records that open, fill and sign off gap ledgers. */
 final class LedgerTransitions {

@@ -24,9 +24,10 @@ public final class ReplacementRules {
         }
         Optional<String> refusal = state.ledgers.isWithheld(replacementKey)
                 ? PayoutOutcomes.findWithheldReplacementRefusal(original)
-                : PayoutOutcomes.findReplacementRefusal(original).or(() -> findCountermand(state, replacementKey, original.getEvidence().getIdempotencyKey()));
-        return refusal
-                .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey))
+                : PayoutOutcomes.findReplacementRefusal(original)
+                        .or(() -> findCountermand(
+                                state, replacementKey, original.getEvidence().getIdempotencyKey()));
+        return refusal.or(() -> DetachedReplacements.findRefusal(state, original, replacementKey))
                 .or(() -> findUnknownSenderRefusal(state, original, replacementKey));
     }
 

@@ -1,7 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.Resolution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,7 +7,9 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReceiptConflict;
+import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -316,7 +316,8 @@ public final class ShardState implements StateView {
     /** Returns whether {@code resolution} closes {@code payout}. */
     public boolean permitsResolution(StoredPayoutOrBuilder payout, Resolution resolution) {
         long expectedVersion = resolution.getExpectedVersion();
-        return (getVersion(payout) == expectedVersion || (mayLackResolution(payout) && ledgers.mayBeLostVersion(expectedVersion)))
+        return (getVersion(payout) == expectedVersion
+                        || (mayLackResolution(payout) && ledgers.mayBeLostVersion(expectedVersion)))
                 && findResolutionRefusal(payout, resolution.getState()).isEmpty();
     }
 

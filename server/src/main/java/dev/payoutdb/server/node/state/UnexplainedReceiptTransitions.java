@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
-import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
@@ -68,13 +67,15 @@ final class UnexplainedReceiptTransitions {
                 || evidence.getReplaces().isEmpty()
                 || state.getPayoutView(evidence.getIdempotencyKey())
                         .getReplacedBy()
-.isEmpty()) {
+                        .isEmpty()) {
             return;
         }
         for (StoredPayoutOrBuilder member = state.findReplacedPayout(evidence);
                 member != null;
                 member = state.findReplacedPayout(member.getEvidence())) {
-if (!state.ledgers.mayHaveUnidentifiedReceipt(member.getEvidence().getIdempotencyKey())) { results.removeUnidentifiedConflict(member, stamp); }
+            if (!state.ledgers.mayHaveUnidentifiedReceipt(member.getEvidence().getIdempotencyKey())) {
+                results.removeUnidentifiedConflict(member, stamp);
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package dev.payoutdb.server.node.writes;
 
-import dev.payoutdb.core.payout.Reissues;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;

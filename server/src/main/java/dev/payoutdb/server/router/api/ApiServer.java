@@ -109,7 +109,9 @@ public final class ApiServer {
                         Severity.CRITICAL,
                         router,
                         "The router refuses every request, because it cannot read its credentials: " + failure,
-                        authenticator.awaitsClusterRevocations() ? "Start two coordinators, or reconnect the router to them." : "Repair the file. No restart is needed."));
+                        authenticator.awaitsClusterRevocations()
+                                ? "Start two coordinators, or reconnect the router to them."
+                                : "Repair the file. No restart is needed."));
     }
 
     /** Returns the number of requests that all loops have received. */

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** "original" is in the pay run "run", and an operator has resolved it as cancelled. */
 class ReplacementRulesTest {

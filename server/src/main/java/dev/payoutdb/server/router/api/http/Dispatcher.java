@@ -127,7 +127,9 @@ public final class Dispatcher {
         if (credential == null && authenticator.findFailure().isPresent()) {
             throw new Problem(
                     ProblemCode.CREDENTIALS_UNAVAILABLE,
-                    authenticator.awaitsClusterRevocations() ? "This router has not yet read the revoked tokens, which needs two reachable coordinators. Use another router, or retry later." : "This router cannot read its credential file. Use another router, or retry later.");
+                    authenticator.awaitsClusterRevocations()
+                            ? "This router has not yet read the revoked tokens, which needs two reachable coordinators. Use another router, or retry later."
+                            : "This router cannot read its credential file. Use another router, or retry later.");
         }
         if (credential == null) {
             throw new Problem(
