@@ -221,7 +221,8 @@ paths:
       tags: [operations]
       summary: Close an uncertain or unresolved payout
       description: >-
-        To pay a cancelled payout, submit a new key that names it in `replaces`.
+        To pay a cancelled payout, submit a new key that names it in `replaces`. While a ledger of its shard has `awaits_resume`,
+        an unsent payout can be resolved too, also with an `expected_version` from the lost records.
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'

@@ -129,7 +129,7 @@ class CancellationTest extends ForcedScenario {
         });
         loseEast();
         forceFailover();
-        assertThat(readPayout(line.getIdempotencyKey()).getState()).isEqualTo(PayoutState.PENDING);
+        assertThat(awaitUnreadablePayout(line.getIdempotencyKey()).getState()).isEqualTo(PayoutState.PENDING);
         assertThat(cancelPayout(line)).isEqualTo(Code.NOT_PRIMARY);
         assertThat(cancelPayRun()).isEmpty();
         setBankConnected(true);

@@ -53,7 +53,7 @@ class ForcedFailoverTest extends ForcedScenario {
         awaitPromotionAfter(() -> operator.forceFailover(westReplica, ClusterConfig.SPARE_WITNESS_GROUP));
 
         assertThat(getNewestLedger().getKeys()).containsExactly(key);
-        awaitGapStatus(key, GapStatus.UNRESOLVED);
+        assertThat(awaitUnreadablePayout(key).getGapStatus()).isEqualTo(GapStatus.UNRESOLVED);
         setBankConnected(true);
         confirmAndSignOff();
     }

@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.history.LedgerModel;
@@ -32,6 +34,17 @@ abstract class ForcedScenario extends Scenario {
             operator.forceFailover(cluster.getNodes(shard).get(1), ClusterConfig.SPARE_WITNESS_GROUP);
             runUntil("the forced epoch starts", () -> cluster.getModel(shard).getEpoch() > 1);
         }
+    }
+
+    /** Returns the reconciled primary's row of {@code key}, whose read must be refused until the bank's log is read. */
+    StoredPayout awaitUnreadablePayout(String key) {
+        runUntil(
+                "the primary is reconciled",
+                () -> cluster.getModel(0).getPromotedEpoch()
+                                == cluster.getModel(0).getEpoch()
+                        && cluster.getPrimary(0).getNode().getState().isReadable());
+        assertError(tryRead(createSession(), key, ZERO_BUDGET), ErrorCode.SHARD_UNAVAILABLE);
+        return cluster.getPrimary(0).getNode().getState().getPayout(key);
     }
 
     void confirmAndSignOff() {

@@ -104,7 +104,8 @@ class LostOrdersTest extends ForcedScenario {
     @SeededTest
     void acceptsALostResolutionOnlyUntilTheResume(long seed) {
         start(seed);
-        String key = writeUnsentPayout().getIdempotencyKey();
+        PayoutRequest request = writeUnsentPayout();
+        String key = request.getIdempotencyKey();
         StoredPayout backedUp = readPayout(key);
         ShardBackup backup = ShardBackup.create(westReplica);
         bank.setFaults(BankFaults.createLostRequests());
@@ -123,6 +124,9 @@ class LostOrdersTest extends ForcedScenario {
         resumeOutbox(0);
         awaitReceipts(List.of(writePayout()));
         assertThat(bank.findReceipt(key)).isNull();
+        bank.addForeignReceipt(request);
+        assertThat(awaitPayout(key, payout -> !payout.getReceiptId().isEmpty()).getConflictOpen())
+                .isFalse();
         String laterKey = writeUnsentPayout().getIdempotencyKey();
         resolveAsPaid(readPayout(laterKey));
         assertThat(readPayout(laterKey).getState()).isEqualTo(PayoutState.PENDING);

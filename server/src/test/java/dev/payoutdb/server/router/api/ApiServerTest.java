@@ -224,6 +224,18 @@ class ApiServerTest {
         assertThat(usedBytes.get()).isZero();
     }
 
+    @Test
+    void namesTheCoordinatorsUntilTheRevocationsAreRead() throws IOException {
+        startServer(null);
+        server.getAuthenticator().setClusterRevocations(List.of(), false);
+
+        Socket socket = send(createHead("GET", "/v1/credential", "Connection: close"));
+
+        assertThat(createReader(socket).lines().collect(Collectors.joining()))
+                .contains("credentials_unavailable", "coordinators")
+                .doesNotContain("credential file");
+    }
+
     private void revokeToken() {
         String tokenHash =
                 Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
