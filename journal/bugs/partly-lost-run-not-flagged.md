@@ -15,8 +15,11 @@ Counting the rebuilt payouts that nobody has submitted again was rejected. It mi
 **Cost.** After a restore or a forced failover, every earlier run without a manifest has the flag, also a complete one. A program that uses no manifest must record one, or rely on `settled` and `owed`.
 The first fix spared it that, and allowed `fully_paid` beside the flag. A second model then saw a run called fully paid that had lost 6 of its 12 rows.
 
-**Not covered.** Nothing shows a lost further file of a run whose manifest survived, or the paid rows of a wholly lost run of which only new rows are submitted.
-Every record of those rows' run is in the lost range, and a receipt names no run. So the first equals a run that never had a further file, and the second equals a new run. A flag on all such runs was not tried.
-`BackupIT.flagsARunThatHasLostAFurtherFile` and `flagsAWhollyLostRunThatGetsOnlyNewRows` show both, and are expected to fail.
+**A lost further file** left no flag, because the surviving manifest looked complete. Each shard now counts its rebuilt payouts that nobody has submitted again. While there is one, every run from before the loss has the flag, and until the resume every run.
+That cause leaves `fully_paid` alone. Otherwise one payout that no program repeats, or another system's payment, would make every earlier run unpaid for good. Payouts that an earlier release rebuilt are not counted.
 
-**Test.** `BackupIT.paysEveryoneOnceAcrossARestore`.
+**Not covered.** A wholly lost run that gets only new rows, after the resume. Every record of its lost rows' run is in the lost range, and a receipt names no run.
+So the state equals that of next month's run beside a rebuilt payout that never had a run. Only a flag on every later run would cover it, and that would never end.
+`BackupIT.flagsAWhollyLostRunThatGetsOnlyNewRows` is expected to fail. A lost file of which the bank got no row leaves no trace at all.
+
+**Tests.** `BackupIT.paysEveryoneOnceAcrossARestore` and `flagsARunThatHasLostAFurtherFile`.

@@ -65,16 +65,17 @@ class BackupIT extends AbstractCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The surviving manifest looks complete", withExceptions = AssertionError.class)
-    void flagsARunThatHasLostAFurtherFile() {
-        runSetUp(() -> {
-            startCluster(createOptions().setShardCount(2), "east", "west");
-            runCommand(0, "pay", writePayroll(DESTINATION, "before"), "--pay-run", PARTLY_LOST_RUN, "--wait");
-            payAndRestoreEarlierBackup();
-            assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
-        });
-
+    void flagsARunThatHasLostAFurtherFile() throws Exception {
+        startCluster(createOptions().setShardCount(2), "east", "west");
+        runCommand(0, "pay", writePayroll(DESTINATION, "before"), "--pay-run", PARTLY_LOST_RUN, "--wait");
+        payAndRestoreEarlierBackup();
+        assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
         assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+
+        payLostFile();
+
+        assertThat(readPartlyLostRun().payoutCount()).isEqualTo(2);
+        assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isFalse();
     }
 
     @Test
@@ -103,11 +104,15 @@ class BackupIT extends AbstractCommandTest {
     private void payAndRestoreEarlierBackup() throws IOException {
         Path backup = directory.resolve("backup");
         runCommand(0, "backup", "create", backup.toString());
-        Destination destination = new Destination(DESTINATION.routingNumber(), "777", "Bo Example");
-        runCommand(0, "pay", writePayroll(destination, "lost"), "--pay-run", PARTLY_LOST_RUN, "--add-rows", "--wait");
+        payLostFile();
         cluster.destroy("east", "west", "central");
         restoreAndSignOff(backup);
         runCommand(0, "outbox", "resume", "--all", "--reason", "no order was lost");
+    }
+
+    private void payLostFile() throws IOException {
+        Destination destination = new Destination(DESTINATION.routingNumber(), "777", "Bo Example");
+        runCommand(0, "pay", writePayroll(destination, "lost"), "--pay-run", PARTLY_LOST_RUN, "--add-rows", "--wait");
     }
 
     /** Writes a payroll file with one row for each of {@code keys}, and returns its path. */

@@ -79,7 +79,7 @@ public final class PayRunCommand {
         printCount(terminal, "Rows of its file that have no payout in this run", run.missingCount());
         if (run.mayOmitPayouts()) {
             terminal.printLine(
-                    "These totals may omit rows, because of a restore, a forced failover or an upgrade. Pay the run's whole file again under this ID, with --add-rows if pay asks for it.");
+                    "These totals may omit rows, because of a restore, a forced failover or an upgrade. Pay each of the run's files again under this ID, with --add-rows if pay asks for it. This note stays until every rebuilt payout is submitted again.");
         }
         if (!run.owed().isEmpty()) {
             terminal.printLine("Still owed (see payoutdb pay-run list --owed):");
@@ -241,7 +241,7 @@ public final class PayRunCommand {
             }
             if (run.mayOmitPayouts()) {
                 terminal.printLine(
-                        "These counts may omit rows that the bank paid before a restore, a forced failover or an upgrade. Before you pay a corrected file, pay the same file again under this ID, which sends nothing, and repeat this command.");
+                        "These counts may omit rows that the bank paid before a restore, a forced failover or an upgrade. Before you pay a corrected file, pay each of the run's files again under this ID, which sends nothing, and repeat this command. This note stays until every rebuilt payout is submitted again.");
             }
             if (run.undecidedCount() > 0) {
                 terminal.printLine(

@@ -91,6 +91,7 @@ public final class PayRunHandler {
     private PayRunReply.Builder readTotals(String payRunId) {
         StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
         PayRunReply.Builder reply = readManifest(payRunId)
+                .setHasUnclaimedPayouts(state.getHeader().getUnclaimedRebuiltCount() > 0)
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders()
                         || state.getLedgers().findOpenForced().isPresent());
         return run == null

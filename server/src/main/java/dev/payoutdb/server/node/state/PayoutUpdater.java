@@ -42,6 +42,7 @@ final class PayoutUpdater {
         account.addPayout(evidence, payout.getState(), stamp);
         tables.payouts.add(evidence.getIdempotencyKey(), payout);
         tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
+        countIfUnclaimed(payout, 1);
         tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
         StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
         if (original != null) {
@@ -56,7 +57,9 @@ final class PayoutUpdater {
         PayoutSummary before = PayoutSummary.create(payout);
         boolean wasOwed = before.isOwed() && (state.usesRulesOfVersion4() || !PayoutOutcomes.isDisputed(payout));
         boolean wasPaid = mayWageBePaid(payout);
+        countIfUnclaimed(payout, -1);
         change.accept(payout);
+        countIfUnclaimed(payout, 1);
         if ((wasPaid || mayWageBePaid(payout))
                 && state.usesRulesOfVersion4()
                 && (before.isStopped() || isClosableByPayRun(payout))) {
@@ -126,7 +129,16 @@ final class PayoutUpdater {
 
     /** Sets a field that clients do not see, and so keeps the version. */
     void markResubmitted(StoredPayoutOrBuilder current) {
+        countIfUnclaimed(current, -1);
         openForUpdate(current).setResubmitted(true);
+    }
+
+    private void countIfUnclaimed(StoredPayoutOrBuilder payout, int change) {
+        if (PayoutRules.isKnownOnlyFromReceipt(payout)
+                && !PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))) {
+            StateHeader.Builder header = state.tables.header;
+            header.setUnclaimedRebuiltCount(header.getUnclaimedRebuiltCount() + change);
+        }
     }
 
     /** Applies {@code change} to fields that a migration sets without a new version, on which all nodes must agree. */

@@ -42,12 +42,20 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         return shards.replies().values().stream().anyMatch(PayRunReply::getMayLackManifest);
     }
 
+    /** A run that may have had rows in an unknown range may own any rebuilt payout that nobody has submitted again. */
+    private boolean mayOwnUnclaimedPayouts() {
+        return shards.replies().values().stream().anyMatch(PayRunReply::getHasUnclaimedPayouts) && mayHaveLostRows();
+    }
+
+    private boolean mayHaveLostRows() {
+        return sumCounts(StoredPayRun::getPayoutCount) == 0
+                || awaitsLostOrders()
+                || shards.replies().values().stream().anyMatch(PayRunReply::getSpansUnknownRange);
+    }
+
     /** Without a manifest nothing lists the run's keys, so it is unknown whether they were all submitted again after a loss. */
     private boolean mayOmitPayouts() {
-        boolean mayBeLost = lacksManifest()
-                && (sumCounts(StoredPayRun::getPayoutCount) == 0
-                        || awaitsLostOrders()
-                        || shards.replies().values().stream().anyMatch(PayRunReply::getSpansUnknownRange));
+        boolean mayBeLost = lacksManifest() && mayHaveLostRows();
         return mayLackPayRuns() && (coverage.missingCount() > 0 || mayBeLost);
     }
 
@@ -103,7 +111,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
-        json.writeBooleanField("may_omit_payouts", mayOmitPayouts());
+        json.writeBooleanField("may_omit_payouts", mayOmitPayouts() || mayOwnUnclaimedPayouts());
         JsonValues.writeOptionalNumber(
                 json,
                 "manifest_key_count",
