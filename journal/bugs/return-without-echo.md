@@ -19,7 +19,7 @@ A model's review showed that the first search missed an earlier system's payment
 | Ask the bank | Its API finds a receipt only by key. |
 | Require the echo in the manual | The payout would still say `paid`. |
 
-**Cost.** A read of the log that finds a keyless return reads all payouts of the shard, in slices beside other work. Later returns wait for that. Such a return also still raises
-`unexplained_receipts`, because no shard knows whether another has found its payout. Keyless returns that 0.4.0 has read need [a further search](keyless-return-read-before-upgrade.md).
+**Cost.** A read of the log that finds a keyless return reads all payouts of the shard, in slices beside other work. Later returns wait for that. Such a return raises
+`unexplained_receipts` [until its payout is found](matched-return-keeps-alarm.md). Keyless returns that 0.4.0 has read need [a further search](keyless-return-read-before-upgrade.md).
 
 **Test.** `BankEchoTest.appliesAReturnWithoutAnEchoToThePayoutOfItsReceipt` and `ProviderJsonTest.readsAReturnWithoutAnEcho`.

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Contradiction;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
@@ -12,6 +14,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
@@ -222,6 +225,42 @@ class BankEchoTest extends ForcedScenario {
         assertThat(awaitPayout(keys.get(3), StoredPayout::getConflictOpen).getState())
                 .isEqualTo(PayoutState.PAID);
         assertThat(readPayout(keys.get(4)).getState()).isEqualTo(PayoutState.PAID);
+    }
+
+    @Test
+    void keepsTheAlarmOnlyForAKeylessReturnWithoutAPayout() {
+        start(SEED, new ClusterConfig().setShardCount(2));
+        List<String> keys = IntStream.range(0, 2)
+                .mapToObj(shard -> write(createSession(), clients.createRequest(shard, 0)))
+                .toList();
+        keys.forEach(key -> awaitState(key, PayoutState.PAID));
+        int alarmShard = cluster.getTopology().getShardMap().getClaimShard("");
+        UnexplainedReceipts findings =
+                cluster.getPrimary(alarmShard).getNode().getState().getUnexplainedReceipts();
+
+        keys.forEach(key -> bank.addLogEntry(createReturnWithoutEcho(key).build()));
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(keys.stream().map(this::readPayout)).allMatch(StoredPayout::hasBankReturn);
+        assertThat(findings.countUnaccepted()).isZero();
+
+        bank.addLogEntry(createReturnWithoutEcho(keys.getFirst())
+                .setReceiptId("other")
+                .setReturnedReceiptId("unknown")
+                .build());
+        cluster.runFor(TIMEOUT_MS);
+        long lastSequence = findings.getState().getLastSequence();
+        for (long sequence = 0; sequence <= lastSequence; sequence++) {
+            operator.requestAction(
+                    alarmShard,
+                    OperatorAction.newBuilder()
+                            .setAcceptReceiptsThroughSequence(sequence)
+                            .setAttribution(Attribution.newBuilder()
+                                    .setActor("operator")
+                                    .setReason("reviewed")),
+                    _ -> {});
+            cluster.runFor(3_000);
+            assertThat(findings.countUnaccepted()).isEqualTo(sequence < lastSequence ? 1 : 0);
+        }
     }
 
     @Test

@@ -88,10 +88,13 @@ public final class AdminListings {
         List<StoredUnexplainedReceipt> findings = receipts.scanFindings(
                 Math.max(listing.getAfterSequence(), listing.getIncludeAccepted() ? 0 : log.getAcceptedSequence()),
                 Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS));
-        reply.addAllUnexplainedReceipts(findings)
+        reply.addAllUnexplainedReceipts(findings.stream()
+                        .filter(stored -> !UnexplainedReceipts.isMatchedReturn(stored.getFinding()))
+                        .toList())
                 .setReceiptLog(ReceiptLogStatus.newBuilder()
                         .setUnexplainedCount(receipts.countUnaccepted())
                         .setLastSequence(log.getLastSequence())
+                        .setAcceptedSequence(log.getAcceptedSequence())
                         .setOtherSystems(log.getOtherSystems()));
         if (!findings.isEmpty() && findings.getLast().getSequence() < log.getLastSequence()) {
             reply.setNextPosition(findings.getLast().getSequence());

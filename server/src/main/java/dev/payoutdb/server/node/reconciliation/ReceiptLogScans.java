@@ -260,7 +260,7 @@ final class ReceiptLogScans {
                                 onFinished.accept(Optional.empty());
                                 return;
                             }
-                            verifier.verifyNotice(found.orElseThrow());
+                            notices.applyFoundReturns(found.orElseThrow());
                             commitPage(page, continueScan);
                         }));
             }

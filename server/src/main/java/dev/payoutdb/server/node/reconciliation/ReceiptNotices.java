@@ -24,7 +24,7 @@ final class ReceiptNotices {
     /** Keeps a notice of the largest payouts under 1 MiB. */
     private static final int MAX_RECEIPTS_PER_NOTICE = 100;
 
-    private record Notice(int shard, List<Receipt> receipts) {}
+    private record Notice(int shard, ReceiptNotice content) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -40,6 +40,7 @@ final class ReceiptNotices {
 
     void receiveNotice(String peer, Envelope request) {
         verifier.verifyNotice(request.getReceiptNotice().getReceiptsList());
+        verifier.recordMatchedReturns(request.getReceiptNotice().getMatchedReturnsList());
         commitLog.awaitAllApplied(() -> context.send(
                 peer,
                 Protos.createReply(request)
@@ -57,10 +58,37 @@ final class ReceiptNotices {
                 verifier.verifyNotice(receipts);
             } else {
                 Lists.partition(receipts, MAX_RECEIPTS_PER_NOTICE)
-                        .forEach(part -> notices.add(new Notice(shard, part)));
+                        .forEach(part -> notices.add(new Notice(
+                                shard,
+                                ReceiptNotice.newBuilder().addAllReceipts(part).build())));
             }
         });
         new Delivery(_ -> true, onDelivered).start(notices);
+    }
+
+    /**
+     * Applies {@code returns}, to which a search has added their keys, and then tells the shard that raises the alarm for
+     * returns without a key. Nothing waits for that shard: if the notice is lost, an operator accepts the alarm.
+     */
+    void applyFoundReturns(List<Receipt> returns) {
+        verifier.verifyNotice(returns);
+        List<Receipt> matched = returns.stream()
+                .filter(returned -> context.getState().findPayoutView(returned.getIdempotencyKey()) != null)
+                .map(returned -> returned.toBuilder().clearIdempotencyKey().build())
+                .toList();
+        int alarmShard = context.getTopology().getShardMap().getClaimShard("");
+        if (alarmShard == context.shard()) {
+            verifier.recordMatchedReturns(matched);
+            return;
+        }
+        commitLog.awaitAllApplied(() -> new Delivery(_ -> true, () -> {})
+                .start(Lists.partition(matched, MAX_RECEIPTS_PER_NOTICE).stream()
+                        .map(part -> new Notice(
+                                alarmShard,
+                                ReceiptNotice.newBuilder()
+                                        .addAllMatchedReturns(part)
+                                        .build()))
+                        .toList()));
     }
 
     /** Runs {@code onRead} once each other shard has read the provider's log to its end, and so delivered its notices. */
@@ -68,7 +96,7 @@ final class ReceiptNotices {
         new Delivery(ReceiptNoticeReply::getHasReachedEnd, onRead)
                 .start(IntStream.range(0, context.getTopology().getShardCount())
                         .filter(shard -> shard != context.shard())
-                        .mapToObj(shard -> new Notice(shard, List.of()))
+                        .mapToObj(shard -> new Notice(shard, ReceiptNotice.getDefaultInstance()))
                         .toList());
     }
 
@@ -100,9 +128,7 @@ final class ReceiptNotices {
             for (ProcessSpec node : context.getTopology().getNodes(notice.shard())) {
                 scope.request(
                         node.name(),
-                        Envelope.newBuilder()
-                                .setShard(notice.shard())
-                                .setReceiptNotice(ReceiptNotice.newBuilder().addAllReceipts(notice.receipts())),
+                        Envelope.newBuilder().setShard(notice.shard()).setReceiptNotice(notice.content()),
                         REPLY_TIMEOUT_MS,
                         reply -> {
                             if (isSufficient.test(reply.getReceiptNoticeReply())

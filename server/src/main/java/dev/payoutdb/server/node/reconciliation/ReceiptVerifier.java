@@ -82,6 +82,11 @@ final class ReceiptVerifier {
                 .forEach(receipt -> unexplained.appendUnknownKey(receipt, PROVIDER_SOURCE));
     }
 
+    /** Withdraws the alarm of {@code returns}, which have no key, because a shard has found their payouts. */
+    void recordMatchedReturns(List<Receipt> returns) {
+        returns.forEach(returned -> unexplained.appendMatchedReturn(returned, PROVIDER_SOURCE));
+    }
+
     private int verifyReceipts(List<Receipt> receipts, String source, boolean concernsLedger) {
         BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
         long forcedEpoch =

@@ -39,6 +39,10 @@ final class UnexplainedReceiptAppender {
         appendFinding(receipt.getIdempotencyKey(), Kind.NEVER_SENT, receipt, source);
     }
 
+    void appendMatchedReturn(Receipt returned, String source) {
+        appendFinding("", Kind.MATCHED_RETURN, returned, source);
+    }
+
     private void appendFinding(String idempotencyKey, Kind kind, Receipt receipt, String source) {
         PayoutRequest received = Protos.parse(PayoutRequest.parser(), receipt.getBody());
         UnexplainedReceipt finding = UnexplainedReceipt.newBuilder()

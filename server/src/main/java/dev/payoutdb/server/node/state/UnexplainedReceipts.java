@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.OtherSystems;
 import dev.payoutdb.core.proto.Receipt;
@@ -65,7 +66,13 @@ public final class UnexplainedReceipts {
     public boolean contains(UnexplainedReceipt finding) {
         List<UnexplainedReceipt> stored = findByKey(getRowKey(finding));
         return stored.size() >= MAX_ENTRIES_PER_KEY
-                || stored.stream().anyMatch(other -> isSameEntry(other.getReceipt(), finding.getReceipt()));
+                || stored.stream()
+                        .anyMatch(other -> isSameEntry(other.getReceipt(), finding.getReceipt())
+                                && (isMatchedReturn(other) || !isMatchedReturn(finding)));
+    }
+
+    public static boolean isMatchedReturn(UnexplainedReceipt finding) {
+        return finding.getKind() == UnexplainedReceipt.Kind.MATCHED_RETURN;
     }
 
     /** A bank may log a later result under the payment's own ID. The rules before version 4 dropped that. */
@@ -93,7 +100,9 @@ public final class UnexplainedReceipts {
 
     /** Counts the findings that no operator has accepted. */
     public long countUnaccepted() {
-        return getState().getLastSequence() - getState().getAcceptedSequence();
+        return getState().getLastSequence()
+                - getState().getAcceptedSequence()
+                - getState().getMatchedReturnCount();
     }
 
     /** Returns whether {@code idempotencyKey} is known to be used by someone else than this cluster. */
@@ -141,7 +150,21 @@ public final class UnexplainedReceipts {
             rowKeysBySequence.insert(entry.getSequence(), rowKey);
         }
         state.setRowCount(state.getRowCount() + (row.getEntriesCount() == 0 ? 1 : 0));
-        rows.add(rowKey, row.toBuilder().addEntries(entry).build());
+        int withdrawnIndex = Iterables.indexOf(
+                row.getEntriesList(), other -> isSameEntry(other.getFinding().getReceipt(), finding.getReceipt()));
+        if (withdrawnIndex < 0) {
+            rows.add(rowKey, row.toBuilder().addEntries(entry).build());
+        } else {
+            StoredUnexplainedReceipt withdrawn = row.getEntries(withdrawnIndex);
+            if (withdrawn.getSequence() > state.getAcceptedSequence()) {
+                state.setMatchedReturnCount(state.getMatchedReturnCount() + 1);
+            }
+            rows.add(
+                    rowKey,
+                    row.toBuilder()
+                            .setEntries(withdrawnIndex, withdrawn.toBuilder().setFinding(finding))
+                            .build());
+        }
         rows.pack(rowKey);
         return true;
     }
@@ -151,13 +174,22 @@ public final class UnexplainedReceipts {
         boolean isReturnOfFinding = row.getEntriesCount() > 0
                 && !finding.getReceipt().getReturnedReceiptId().isEmpty();
         return !isReturnOfFinding
+                && !isMatchedReturn(finding)
                 && finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT
                 && !belongsToOtherSystem(finding.getIdempotencyKey());
     }
 
     void acceptThrough(long sequence) {
         ReceiptLogState.Builder state = header.getReceiptLogBuilder();
-        state.setAcceptedSequence(Math.clamp(sequence, state.getAcceptedSequence(), state.getLastSequence()));
+        long endSequence = Math.clamp(sequence, state.getAcceptedSequence(), state.getLastSequence());
+        while (state.getMatchedReturnCount() > 0 && state.getAcceptedSequence() < endSequence) {
+            StoredUnexplainedReceipt next =
+                    scanFindings(state.getAcceptedSequence(), 1).getFirst();
+            state.setAcceptedSequence(next.getSequence())
+                    .setMatchedReturnCount(
+                            state.getMatchedReturnCount() - (isMatchedReturn(next.getFinding()) ? 1 : 0));
+        }
+        state.setAcceptedSequence(endSequence);
     }
 
     void setOtherSystems(OtherSystems otherSystems) {

@@ -147,8 +147,7 @@ public final class ReceiptEndpoints {
 
         @Override
         public List<Entry<ShardFinding>> getEntries(int shard, AdminReply reply) {
-            ReceiptLogStatus status = reply.getReceiptLog();
-            long acceptedSequence = status.getLastSequence() - status.getUnexplainedCount();
+            long acceptedSequence = reply.getReceiptLog().getAcceptedSequence();
             return reply.getUnexplainedReceiptsList().stream()
                     .map(stored -> new Entry<>(
                             stored.getSequence(),
