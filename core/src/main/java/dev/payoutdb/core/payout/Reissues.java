@@ -38,9 +38,13 @@ public final class Reissues {
     /** Returns whether {@code payout} is an unresolved reissue. No client has its request, but the payout that it replaces may. */
     public static boolean isUnresolvedReissue(StoredPayout payout) {
         return payout.getBody().isEmpty()
-                && payout.getEvidence()
-                        .getIdempotencyKey()
-                        .equals(deriveKey(payout.getEvidence().getReplaces()));
+                && isReissue(
+                        payout.getEvidence().getIdempotencyKey(),
+                        payout.getEvidence().getReplaces());
+    }
+
+    public static boolean isReissue(String idempotencyKey, String replacedKey) {
+        return idempotencyKey.equals(deriveKey(replacedKey));
     }
 
     public static PayoutRequest createRequest(StoredPayout original) {

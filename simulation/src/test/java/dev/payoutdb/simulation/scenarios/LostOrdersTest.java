@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -23,6 +24,7 @@ import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -166,9 +168,8 @@ class LostOrdersTest extends ForcedScenario {
         awaitState("replacement", PayoutState.CANCELLED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, other, other", "false, '', run", "true, '', run"})
-    void returnsARebuiltReplacementToItsOwnPayRun(boolean isReissue, String payRunId, String expectedPayRunId) {
+    /** Restores a backup that lacks a declined replacement, and replays its original in the pay run "run". */
+    private PayoutRequest rebuildReplacement(boolean isReissue, String payRunId) {
         start(1);
         writeUnsentPayout();
         PayoutRequest original = createRequest();
@@ -181,19 +182,47 @@ class LostOrdersTest extends ForcedScenario {
                 .setIdempotencyKey(key)
                 .setReplaces(original.getIdempotencyKey())
                 .build();
-        setBankConnected(true);
         writeInPayRun(replacement, payRunId);
-        awaitReceipts(List.of(key));
         ShardBackup.restoreCluster(cluster, List.of(backup));
+        bank.addLogEntry(BankProvider.createReceipt(replacement, "declined", true));
+        setBankConnected(true);
         awaitPromotionAfter(cluster::healAll);
         signOffWithoutResume(0);
 
         writeInPayRun(original, "run");
+        return replacement;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, other, other", "false, '', run", "true, '', run"})
+    void returnsARebuiltReplacementToItsOwnPayRun(boolean isReissue, String payRunId, String expectedPayRunId) {
+        PayoutRequest replacement = rebuildReplacement(isReissue, payRunId);
+
         if (!isReissue) {
             writeInPayRun(replacement, payRunId);
         }
 
-        assertThat(readPayout(key).getEvidence().getPayRunId()).isEqualTo(expectedPayRunId);
+        assertThat(readPayout(replacement.getIdempotencyKey()).getEvidence().getPayRunId())
+                .isEqualTo(expectedPayRunId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun(boolean isCancelledFirst) {
+        PayoutRequest reissue =
+                Reissues.createRequest(readPayout(rebuildReplacement(false, "").getIdempotencyKey()));
+        if (!isCancelledFirst) {
+            write(createSession(), reissue);
+        }
+
+        cancellations.cancelPayRun(0, "run", _ -> {});
+        cluster.runFor(1_000);
+
+        if (isCancelledFirst) {
+            assertError(writeInPayRun(reissue, ""), ErrorCode.INVALID_REQUEST);
+        } else {
+            awaitState(reissue.getIdempotencyKey(), PayoutState.CANCELLED);
+        }
     }
 
     @SeededTest

@@ -54,6 +54,20 @@ public final class ReplacementRules {
         return PayoutRules.permitsWriteOff(last) || (!payout.getReplacedBy().isEmpty() && state.isCancellable(last));
     }
 
+    /**
+     * Returns the pay run whose cancellation must stop a repetition of {@code payout}. A rebuilt replacement without a run may
+     * have been in that of its original.
+     */
+    public static String getPossiblePayRunId(ShardState state, StoredPayoutOrBuilder payout) {
+        StoredPayoutOrBuilder member = payout;
+        while (member != null
+                && member.getEvidence().getPayRunId().isEmpty()
+                && member.getEvidence().getForcedLedgerEpoch() != 0) {
+            member = state.findReplacedPayout(member.getEvidence());
+        }
+        return member == null ? "" : member.getEvidence().getPayRunId();
+    }
+
     /** Returns the newest replacement of {@code payout}, or itself without one. */
     public static StoredPayoutOrBuilder getLastOfChain(ShardState state, StoredPayoutOrBuilder payout) {
         StoredPayoutOrBuilder last = payout;
@@ -77,11 +91,12 @@ public final class ReplacementRules {
                 return Optional.of(PayoutOutcomes.describeWriteOff(member));
             }
             repeatsRequest &= successorKey.equals(Reissues.deriveKey(evidence.getIdempotencyKey()));
-            StoredPayRun run = repeatsRequest ? state.getPayRuns().findPayRun(evidence.getPayRunId()) : null;
+            String payRunId = getPossiblePayRunId(state, member);
+            StoredPayRun run = repeatsRequest ? state.getPayRuns().findPayRun(payRunId) : null;
             if (run != null && run.hasCancelledBy()) {
                 return Optional.of(
                         "The pay run %s is cancelled, so its requests are not reissued. If another run has paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
-                                .formatted(evidence.getPayRunId()));
+                                .formatted(payRunId));
             }
             if (repeatsRequest && mayBeRepaidWithoutLink(state, member)) {
                 return Optional.of(

@@ -104,7 +104,7 @@ public final class PayoutAppender implements StateListener {
 
     /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */
     private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayout original) {
-        String originalPayRunId = original.getEvidence().getPayRunId();
+        String originalPayRunId = ReplacementRules.getPossiblePayRunId(state, original);
         if (!state.getLedgers().mayRepeatLostOrders()
                 || state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
                 || originalPayRunId.isEmpty()
@@ -119,7 +119,7 @@ public final class PayoutAppender implements StateListener {
     /** Gives the replayed {@code payout} and its replacements the pay run that a first submission would, where theirs is unknown. */
     void adoptChain(StoredPayout payout, PayoutSubmission replay) {
         String payRunId = state.isPayRunUnknown(payout)
-                ? selectPayRun(replay)
+                ? selectKnownPayRun(replay)
                 : payout.getEvidence().getPayRunId();
         if (payRunId.isEmpty()) {
             if (PayoutRules.isKnownOnlyFromReceipt(payout)) {
@@ -149,7 +149,7 @@ public final class PayoutAppender implements StateListener {
         PayoutEvidence evidence = replacement.getEvidence();
         return state.isPayRunUnknown(replacement)
                 && (!PayoutRules.isKnownOnlyFromReceipt(replacement)
-                        || evidence.getIdempotencyKey().equals(Reissues.deriveKey(evidence.getReplaces())));
+                        || Reissues.isReissue(evidence.getIdempotencyKey(), evidence.getReplaces()));
     }
 
     /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */
@@ -159,8 +159,23 @@ public final class PayoutAppender implements StateListener {
         if (original == null || !submission.payRunId().isEmpty()) {
             return submission.payRunId();
         }
-        StoredPayRun run = state.getPayRuns().findPayRun(original.getEvidence().getPayRunId());
-        return run == null || run.hasCancelledBy() ? "" : original.getEvidence().getPayRunId();
+        String payRunId = ReplacementRules.getPossiblePayRunId(state, original);
+        StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
+        return run == null || run.hasCancelledBy() ? "" : payRunId;
+    }
+
+    /** As {@link #selectPayRun}, for a payout that can join its run later, and so need not guess that of its original. */
+    private String selectKnownPayRun(PayoutSubmission submission) {
+        String replacedKey = submission.request().getReplaces();
+        StoredPayoutOrBuilder original = replacedKey.isEmpty() ? null : state.findPayoutView(replacedKey);
+        return original != null && state.isPayRunUnknown(original) ? submission.payRunId() : selectPayRun(submission);
+    }
+
+    private String selectRebuiltPayRun(PayoutSubmission echo) {
+        return Reissues.isReissue(
+                        echo.request().getIdempotencyKey(), echo.request().getReplaces())
+                ? selectKnownPayRun(echo)
+                : "";
     }
 
     /**
@@ -184,7 +199,10 @@ public final class PayoutAppender implements StateListener {
                                 .setRequestHash(RequestHash.compute(body))
                                 .setPaymentHash(PaymentHash.compute(request))
                                 .setReplaces(request.getReplaces())
-                                .setPayRunId(selectPayRun(submission))
+                                .setPayRunId(
+                                        forcedLedgerEpoch == 0
+                                                ? selectPayRun(submission)
+                                                : selectRebuiltPayRun(submission))
                                 .setSubmittedBy(submission.submittedBy())
                                 .setSubmissionId(submissionId)
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
