@@ -123,6 +123,18 @@ The author had read two of the failing traces. To test that explanation, 200 res
 So each failure needs a message of the lost history to reach a new process on a disk of that same history, which rightly takes it for its own.
 A restore begins by stopping the old cluster, and no connection outlasts both its ends. An old process that keeps running could send such a message, but that breaks the restore's first step.
 
+## `PayRunAudit` in `6917ed82`
+
+A model that had not written this change reviewed it. The audit still has one expected answer for each row, and calls no production code.
+
+| Change | Verdict |
+|---|---|
+| A failed payout is owed although its chain has a paying conflict | Changed behavior, and as strict. The promise exempts only a payout that is replaced, written off or cancelled on request. The old check required that a possibly unpaid wage was not owed. |
+| A withheld key that is resolved as cancelled is not owed | The same answer as before, which the runbook states. The audit accepts the `unidentified` conflict at any index, and the nodes only as the first paying one. Where these differ the audit fails, so it hides nothing. |
+
+That model then added the mark that a replacement [inherits during a restore](bugs/repeated-reissue-forgets-too-late-wage.md). No seed had reached it. `LostOrdersTest.owesTheRepeatedReissueOfAWageThatWasPaidLateAndReturned` does,
+and the earlier audit rejected the nodes' correct answer. The audit takes that period from its own model of the log, and still reads neither of the nodes' flags. The test's other cases require that the wage is not owed after the resume, or after a cancellation by key.
+
 ## `replay-point-too-high` and snapshots
 
 Seed 13800159 failed this check, although the ledger was right. A node had copied records from a witness, lost its disk, and then received them in another node's snapshot.

@@ -12,6 +12,8 @@ import dev.payoutdb.server.node.state.IndexEntry;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.simulation.history.PayoutChange;
 import dev.payoutdb.simulation.history.ShardHistory;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,58 +86,72 @@ final class PayRunAudit {
         if (isOpen(payout)) {
             return true;
         }
-        Set<String> chainKeys = new HashSet<>();
+        List<String> chainKeys = new ArrayList<>();
         for (StoredPayout member = payout;
                 member != null;
                 member = payoutsByKey.get(member.getEvidence().getReplaces())) {
             if (member.getState() == PayoutState.PAID) {
                 return false;
             }
-            chainKeys.add(member.getEvidence().getIdempotencyKey());
+            chainKeys.addFirst(member.getEvidence().getIdempotencyKey());
         }
         boolean isCancelledWithheldKey = payout.getResolvedState() == PayoutState.CANCELLED
                 && payout.getConflictingReceiptsList().stream()
                         .anyMatch(receipt -> receipt.getReceiptId().equals("unidentified") && !receipt.getReversed());
-        String key = payout.getEvidence().getIdempotencyKey();
         return !isCancelledWithheldKey
                 && payout.getReplacedBy().isEmpty()
-                && (!payout.hasCancelledBy() || wasRunCancellationTooLate(key, chainKeys, history, changes))
+                && (!payout.hasCancelledBy() || wasRunCancellationTooLate(chainKeys, history, changes))
                 && !payout.hasWrittenOffBy();
     }
 
     /**
-     * Returns whether its pay run cancelled the payout {@code key}, and one of {@code chainKeys} may have been paid then or
-     * later. It must not read {@code cancellation_superseded} or {@code cancelled_by_key}, with which the nodes decide this.
+     * Returns whether a cancellation of its pay run, also a lost one, may have been too late for the last of {@code chainKeys},
+     * which are ordered oldest first. That holds for a payout if it or a predecessor may have been paid when its run cancelled it
+     * or an operator resolved it, or later. A possibly repeated replacement in the same run inherits that, and a cancellation by
+     * key ends it. It must not read {@code cancellation_superseded} or {@code cancelled_by_key}, with which the nodes decide this.
      */
     private static boolean wasRunCancellationTooLate(
-            String key, Set<String> chainKeys, ShardHistory history, List<PayoutChange> changes) {
-        Set<String> paidKeys = new HashSet<>();
-        boolean isCancelled = false;
+            List<String> chainKeys, ShardHistory history, List<PayoutChange> changes) {
+        Map<String, PayoutChange> rowsByKey = new HashMap<>();
+        Set<String> tooLateKeys = new HashSet<>();
+        Set<String> keysCancelledByKey = new HashSet<>();
         for (PayoutChange change : changes) {
-            if (!chainKeys.contains(change.idempotencyKey())) {
+            String key = change.idempotencyKey();
+            int index = chainKeys.indexOf(key);
+            if (index < 0) {
                 continue;
             }
-            if (change.mayBePaid()) {
-                paidKeys.add(change.idempotencyKey());
-            } else {
-                paidKeys.remove(change.idempotencyKey());
+            PayoutChange previous = rowsByKey.put(key, change);
+            PayoutChange original = index == 0 ? null : rowsByKey.get(chainKeys.get(index - 1));
+            if (previous == null
+                    && original != null
+                    && tooLateKeys.contains(original.idempotencyKey())
+                    && original.payRunId().equals(change.payRunId())
+                    && history.getModel().mayRepeatLostPayout(key)) {
+                tooLateKeys.add(key);
             }
-            if (!isCancelled
-                    && change.hasCancelledBy()
-                    && change.idempotencyKey().equals(key)) {
-                if (history.getRecord(change.position())
-                        .content()
-                        .getOperatorAction()
-                        .hasCancelIdempotencyKey()) {
-                    return false;
-                }
-                isCancelled = true;
+            if (change.hasCancelledBy()
+                    && (previous == null || !previous.hasCancelledBy())
+                    && history.getRecord(change.position())
+                            .content()
+                            .getOperatorAction()
+                            .hasCancelIdempotencyKey()) {
+                keysCancelledByKey.add(key);
             }
-            if (isCancelled && !paidKeys.isEmpty()) {
-                return true;
-            }
+            chainKeys.stream()
+                    .flatMap(chainKey -> Stream.ofNullable(rowsByKey.get(chainKey)))
+                    .dropWhile(row -> !row.mayBePaid())
+                    .filter(row -> row.hasCancelledBy() || row.hasResolvedBy())
+                    .forEach(row -> tooLateKeys.add(row.idempotencyKey()));
+            tooLateKeys.removeAll(keysCancelledByKey);
         }
-        verify(isCancelled, "unobserved-cancellation", "No committed record has set cancelled_by of key=%s", key);
-        return false;
+        String lastKey = chainKeys.getLast();
+        PayoutChange last = rowsByKey.get(lastKey);
+        verify(
+                last != null && last.hasCancelledBy(),
+                "unobserved-cancellation",
+                "No committed record has set cancelled_by of key=%s",
+                lastKey);
+        return tooLateKeys.contains(lastKey);
     }
 }

@@ -36,6 +36,7 @@ public final class LogModel {
     private final NavigableMap<Long, String> keysByBodyPosition = new TreeMap<>();
     private final NavigableMap<Long, LedgerModel> ledgers = new TreeMap<>();
     private final Set<String> unresolvedKeys = new HashSet<>();
+    private final Set<String> possiblyRepeatedKeys = new HashSet<>();
     private long promotedEpoch;
     private long pauseVersion;
     private boolean awaitsLostOrders;
@@ -90,6 +91,11 @@ public final class LogModel {
         return awaitsLostOrders;
     }
 
+    /** Returns whether the payout was created between a possible loss of orders and the resume. */
+    public boolean mayRepeatLostPayout(String idempotencyKey) {
+        return possiblyRepeatedKeys.contains(idempotencyKey);
+    }
+
     public boolean areLedgersSignedOff() {
         return !ledgers.isEmpty() && ledgers.values().stream().allMatch(LedgerModel::isSignedOff);
     }
@@ -127,6 +133,10 @@ public final class LogModel {
         verify(!payouts.containsKey(key), "second-record", "shard=%s committed key=%s twice", shard, key);
         payout.changePositions.add(record.position());
         payouts.put(key, payout);
+        if (awaitsLostOrders
+                || ledgers.values().stream().anyMatch(ledger -> !ledger.isSignedOff() && ledger.needsOperator())) {
+            possiblyRepeatedKeys.add(key);
+        }
         payoutsByAccount
                 .computeIfAbsent(payout.getEvidence().getAccountId(), _ -> new ArrayList<>())
                 .add(payout);

@@ -5,4 +5,10 @@ package dev.payoutdb.simulation.history;
  *
  * @param mayBePaid whether it was paid, or had a conflicting receipt that was neither declined nor reversed
  */
-public record PayoutChange(String idempotencyKey, long position, boolean mayBePaid, boolean hasCancelledBy) {}
+public record PayoutChange(
+        String idempotencyKey,
+        long position,
+        boolean mayBePaid,
+        boolean hasCancelledBy,
+        boolean hasResolvedBy,
+        String payRunId) {}

@@ -32,7 +32,12 @@ public final class PayoutChangeObserver implements StateListener {
         pendingObservations.add(new Observation(
                 Protos.createPoint(payout.getVersionEpoch(), position),
                 new PayoutChange(
-                        payout.getEvidence().getIdempotencyKey(), position, mayBePaid, payout.hasCancelledBy())));
+                        payout.getEvidence().getIdempotencyKey(),
+                        position,
+                        mayBePaid,
+                        payout.hasCancelledBy(),
+                        payout.hasResolvedBy(),
+                        payout.getEvidence().getPayRunId())));
     }
 
     @Override

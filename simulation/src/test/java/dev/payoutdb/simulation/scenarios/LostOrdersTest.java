@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
@@ -12,7 +13,6 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredPayout;
-import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -168,7 +168,7 @@ class LostOrdersTest extends ForcedScenario {
         awaitState("replacement", PayoutState.CANCELLED);
     }
 
-    /** Restores a backup that lacks a declined replacement, and replays its original in the pay run "run". */
+    /** Restores a backup that lacks a returned replacement, and replays its original in the pay run "run". */
     private PayoutRequest rebuildReplacement(boolean isReissue, String payRunId) {
         start(1);
         writeUnsentPayout();
@@ -183,9 +183,10 @@ class LostOrdersTest extends ForcedScenario {
                 .setReplaces(original.getIdempotencyKey())
                 .build();
         writeInPayRun(replacement, payRunId);
-        ShardBackup.restoreCluster(cluster, List.of(backup));
-        bank.addLogEntry(BankProvider.createReceipt(replacement, "declined", true));
         setBankConnected(true);
+        awaitReceipts(List.of(key));
+        bank.returnPayout(key, "R02");
+        ShardBackup.restoreCluster(cluster, List.of(backup));
         awaitPromotionAfter(cluster::healAll);
         signOffWithoutResume(0);
 
@@ -223,6 +224,41 @@ class LostOrdersTest extends ForcedScenario {
         } else {
             awaitState(reissue.getIdempotencyKey(), PayoutState.CANCELLED);
         }
+    }
+
+    /** The final audit must expect the same result. */
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "true, false, false", "false, true, false"})
+    void owesTheRepeatedReissueOfAWageThatWasPaidLateAndReturned(
+            boolean isResumed, boolean isCancelledByKey, boolean expectedOwed) {
+        start(1);
+        bank.setFaults(BankFaults.createLostRequests());
+        PayoutRequest original = createRequest();
+        String key = original.getIdempotencyKey();
+        writeInPayRun(original, "run");
+        operator.resolve(awaitState(key, PayoutState.UNCERTAIN), PayoutState.CANCELLED);
+        awaitState(key, PayoutState.CANCELLED);
+        bank.addForeignReceipt(original);
+        awaitState(key, PayoutState.PAID);
+        bank.returnPayout(key, "R02");
+        PayoutRequest reissue = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
+        cluster.runFor(3_000);
+        ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));
+        awaitPromotionAfter(cluster::healAll);
+        signOffWithoutResume(0);
+        writeUnsentPayout();
+        if (isResumed) {
+            resumeOutbox(0);
+        }
+
+        write(createSession(), reissue);
+        if (isCancelledByKey) {
+            cancelPayout(reissue);
+        }
+        cancellations.cancelPayRun(0, "run", _ -> {});
+
+        assertThat(PayoutOutcomes.isOwed(awaitState(reissue.getIdempotencyKey(), PayoutState.CANCELLED)))
+                .isEqualTo(expectedOwed);
     }
 
     @SeededTest

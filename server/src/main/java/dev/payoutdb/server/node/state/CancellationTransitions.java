@@ -43,7 +43,10 @@ final class CancellationTransitions {
                             requester));
         } else if (state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy()) {
             // A replacement that was stopped automatically would be owed again after a return of its original.
-            updater.update(payout, stamp, row -> row.setCancelledBy(requester).setCancelledByKey(true));
+            updater.update(
+                    payout,
+                    stamp,
+                    row -> row.setCancelledBy(requester).setCancelledByKey(true).clearCancellationSuperseded());
         }
     }
 

@@ -167,6 +167,20 @@ class ReplacementRulesTest {
     }
 
     @Test
+    void closesAStoppedReplacementByItsKeyAfterTheUpgradeHasMarkedIt() {
+        setRulesVersion(state, 3);
+        applyReissueInRun();
+        applyAction(OperatorAction.newBuilder().setCancelPayRunId("run"));
+        applyReceipt(state, "original", false);
+        upgradeRules();
+
+        applyAction(OperatorAction.newBuilder().setCancelIdempotencyKey(REISSUE_KEY));
+        applyReturn("original");
+
+        assertThat(state.getOwedTotals()).isEmpty();
+    }
+
+    @Test
     void refusesAReissueThatRelease030MayHaveRepaid() {
         applyRecord(state, LogRecord.newBuilder().setEpochStart(EpochStart.getDefaultInstance()));
         List.of("repaid", "last").forEach(key -> {
