@@ -189,8 +189,9 @@ class LostOrdersTest extends ForcedScenario {
         ShardBackup.restoreCluster(cluster, List.of(backup));
         awaitPromotionAfter(cluster::healAll);
         signOffWithoutResume(0);
+        cluster.runFor(3_000);
 
-        writeInPayRun(original, "run");
+        assertThat(writeInPayRun(original, "run")).isInstanceOf(Result.Success.class);
         return replacement;
     }
 
