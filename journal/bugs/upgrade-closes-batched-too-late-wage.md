@@ -2,7 +2,9 @@
 
 **Found by** a model, reading the [fix for uncertain rows](repeated-cancellation-of-old-release-writes-off.md). Another reproduced it on a local cluster.
 
-**Symptom.** The bank held a request with four rows, so `pay-run cancel` of 0.4.0 called them too late. After the upgrade they were resolved as cancelled. The repeated command wrote all 4 off, although no corrected file had them.
+**Symptom.** The bank refused a request with four rows, and its lookup hung, so release 0.4.0 called them too late for their run's cancellation. After the upgrade the lookup proved them unsent. All 4 were cancelled and not owed, although no corrected file had them.
+
+Four earlier attempts to reproduce it failed, because the rows became uncertain first: through the fence, a failed lookup or a timeout. Only a refused batch stays pending across a promotion.
 
 **Cause.** The upgrade marked only uncertain and resolved rows. A member of an open batch is `pending`.
 
