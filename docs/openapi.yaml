@@ -1343,7 +1343,7 @@ components:
         pay_run_id:
           description: >-
             The key's first submission decides it, and it is not compared in a replay. A replacement without one joins
-            its original's pay run, unless that is cancelled.
+            its original's pay run, unless that is cancelled. A replacement that names a cancelled run is refused.
           oneOf: [{$ref: '#/components/schemas/PayRunId'}, {type: 'null'}]
     PayoutBatch:
       type: object

@@ -10,8 +10,8 @@ showed invalid entries that named neither a payout nor a return.
 **Fix.** Such an entry keeps its `returned_receipt_id`. If it has no key, each shard searches its payouts for that receipt, before it commits the log's cursor. The return is whole only if it has
 no field that could state an amount. Otherwise it is a conflict of the payout.
 
-A model's review showed that the first search missed an earlier system's payment whose payout came later. It now reads the unexplained receipts too, and that payout gets a conflict
-(`BankEchoTest.showsAKeylessReturnOnAPayoutThatIsSubmittedLater`).
+A model's review showed that the first search missed an earlier system's payment whose payout came later. It now reads the unexplained receipts too. That payout at first
+[got only a conflict](return-without-echo-precedes-payout.md).
 
 | Option | Why not |
 |---|---|

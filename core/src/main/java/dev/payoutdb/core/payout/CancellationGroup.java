@@ -22,7 +22,7 @@ public enum CancellationGroup {
         if (!PayoutOutcomes.isWithdrawn(payout)) {
             return payout.getState() == PayoutState.PAID ? TOO_LATE : SUPERSEDED;
         }
-        if (PayoutOutcomes.isDisputed(payout) || (payout.hasWrittenOffBy() && !payout.getWrittenOffWithPayRun())) {
+        if (PayoutOutcomes.isDisputed(payout) || PayoutOutcomes.isWrittenOffByOperator(payout)) {
             return TOO_LATE;
         }
         return payout.getCancelledByKey() ? CANCELLED_EARLIER : STOPPED;

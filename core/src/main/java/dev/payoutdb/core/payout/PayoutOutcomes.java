@@ -2,8 +2,10 @@ package dev.payoutdb.core.payout;
 
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.Total;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -19,6 +21,15 @@ public final class PayoutOutcomes {
     public static boolean mayBePaid(StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.PAID
                 || findPayingConflict(payout).isPresent();
+    }
+
+    /** Returns whether each row of {@code run} is paid. A row is a payout together with its replacements in the run. */
+    public static boolean areAllRowsPaid(StoredPayRun run) {
+        long paidCount = run.getTotalsList().stream()
+                .filter(total -> total.getState() == PayoutState.PAID)
+                .mapToLong(Total::getCount)
+                .sum();
+        return paidCount - run.getDuplicatePaymentCount() >= run.getPayoutCount() - run.getReplacementCount();
     }
 
     /** Returns the first conflicting receipt that is neither declined nor reversed. */
@@ -55,6 +66,11 @@ public final class PayoutOutcomes {
     /** Returns whether the payout failed, but the bank may have paid it or a payout that it replaces. */
     public static boolean isDisputed(StoredPayoutOrBuilder payout) {
         return isDeclinedOrCancelled(payout) && (payout.getReplacesPaidPayout() || mayBePaid(payout));
+    }
+
+    /** Returns whether a write-off states that the wage needs no payout. That of a pay run's cancellation does not. */
+    public static boolean isWrittenOffByOperator(StoredPayoutOrBuilder payout) {
+        return payout.hasWrittenOffBy() && !payout.getWrittenOffWithPayRun();
     }
 
     private static boolean endsUnpaidChain(StoredPayoutOrBuilder payout) {

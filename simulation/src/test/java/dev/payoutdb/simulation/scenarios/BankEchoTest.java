@@ -264,15 +264,18 @@ class BankEchoTest extends ForcedScenario {
     }
 
     @Test
-    void showsAKeylessReturnOnAPayoutThatIsSubmittedLater() {
+    void appliesAKeylessReturnToAPayoutThatIsSubmittedLater() {
         start(SEED, new ClusterConfig().setShardCount(2));
         PayoutRequest request = createRequest();
         bank.addForeignReceipt(request);
         bank.addLogEntry(createReturnWithoutEcho(request.getIdempotencyKey()).build());
         cluster.runFor(TIMEOUT_MS);
 
-        assertThat(readPayout(write(createSession(), request)).getConflictOpen())
-                .isTrue();
+        StoredPayout payout = readPayout(write(createSession(), request));
+
+        assertThat(payout.getState()).isEqualTo(PayoutState.DECLINED);
+        assertThat(payout.hasBankReturn()).isTrue();
+        assertThat(payout.getConflictOpen()).isFalse();
     }
 
     private Receipt.Builder createReturnWithoutEcho(String key) {

@@ -23,6 +23,7 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.Cancellations;
 import dev.payoutdb.simulation.workload.ChangeFeedReader;
 import dev.payoutdb.simulation.workload.Results;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,36 @@ class CancellationTest extends ForcedScenario {
 
         assertThat(cancelPayRun()).containsExactly(PayoutState.CANCELLED);
         assertThat(readPayout(key)).matches(PayoutOutcomes::isWithdrawn);
+    }
+
+    @SeededTest
+    void stopsOnlyAReplacementThatTheCancellationCounts(long seed) {
+        start(seed);
+        for (long delayMs : List.of(0L, 1L, 2L, 4L, 8L, 1_000L)) {
+            String payRunId = RUN + delayMs;
+            PayoutRequest original = submitPayout(payRunId);
+            String key = original.getIdempotencyKey();
+            awaitState(key, PayoutState.PAID);
+            cluster.getBank().returnPayout(key, "R02");
+            awaitState(key, PayoutState.DECLINED);
+            PayoutRequest replacement = original.toBuilder()
+                    .setIdempotencyKey(key + "-corrected")
+                    .setReplaces(key)
+                    .build();
+            List<Optional<StoredPayRun>> replies = new ArrayList<>();
+
+            cancellations.cancelPayRun(0, payRunId, replies::add);
+            cluster.runFor(delayMs);
+            List<Result<WrittenPayout>> results =
+                    awaitResult(onResults -> createSession().writePayouts(List.of(replacement), payRunId, onResults));
+            runUntil("the cancellation is answered", () -> !replies.isEmpty());
+
+            boolean isStopped = results.getFirst() instanceof Result.Success
+                    && PayoutOutcomes.isWithdrawn(readPayout(replacement.getIdempotencyKey()));
+            assertThat(replies.getFirst().orElseThrow().getStoppedCount())
+                    .as("delay_ms=%d", delayMs)
+                    .isEqualTo(isStopped ? 1 : 0);
+        }
     }
 
     @SeededTest

@@ -146,7 +146,8 @@ final class PayoutActions {
                 action,
                 action.getWriteOffIdempotencyKey(),
                 payout -> ReplacementRules.permitsWriteOff(state, payout),
-                payout -> action.getAttribution().equals(payout.getWrittenOffBy())
+                payout -> PayoutOutcomes.isWrittenOffByOperator(payout)
+                                && action.getAttribution().equals(payout.getWrittenOffBy())
                         ? AdminResult.newBuilder()
                         : createRefusal(describeWriteOffRefusal(payout)));
     }

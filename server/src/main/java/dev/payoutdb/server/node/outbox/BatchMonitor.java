@@ -231,26 +231,13 @@ public final class BatchMonitor {
             if (status.getState() == PullStatus.State.WRITTEN) {
                 sizeLimit.recordRequest(status.getReceiptsCount() > 0);
             }
-            Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
-            List<String> accountIds = new ArrayList<>(status.getReceiptsCount());
-            for (Receipt receipt : status.getReceiptsList()) {
-                // A return is no arrival. It is recorded when the provider's log is read.
-                if (!receipt.getReturnedReceiptId().isEmpty() || !members.remove(receipt.getIdempotencyKey())) {
-                    continue;
-                }
-                StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
-                accountIds.add(payout.getEvidence().getAccountId());
-                if (PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
-                    outcome.addReceipts(toEvidence(receipt));
-                } else {
-                    outcome.addConflicts(
-                            receipt.getInvalidReason().isEmpty()
-                                    ? ReceiptConflicts.createMismatch(receipt)
-                                    : ReceiptConflicts.createInvalid(receipt));
-                }
-            }
+            List<String> accountIds = addReceipts(state, batch, status, outcome);
             if (onFenced != null && outcome.getDisposition() == Disposition.CLOSED) {
-                recordComparison(position, batch, status.getReceiptsCount(), outcome.getReceiptsCount());
+                long matchedCount = outcome.getReceiptsList().stream()
+                        .map(Receipt::getIdempotencyKey)
+                        .distinct()
+                        .count();
+                recordComparison(position, batch, status.getReceiptsCount(), matchedCount);
             }
             // The accounts of a backlog are no longer in memory, and are read while the outcome commits.
             closingBatches.put(
@@ -261,7 +248,31 @@ public final class BatchMonitor {
         }
     }
 
-    private void recordComparison(long position, OutboxBatch batch, int reportedCount, int matchedCount) {
+    /** Adds every receipt of a member of {@code batch} to {@code outcome}, also a second one, and returns their account IDs. */
+    public static List<String> addReceipts(
+            ShardState state, OutboxBatch batch, PullStatus status, BatchOutcome.Builder outcome) {
+        Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
+        List<String> accountIds = new ArrayList<>(status.getReceiptsCount());
+        for (Receipt receipt : status.getReceiptsList()) {
+            // A return is no arrival. It is recorded when the provider's log is read.
+            if (!receipt.getReturnedReceiptId().isEmpty() || !members.contains(receipt.getIdempotencyKey())) {
+                continue;
+            }
+            StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
+            accountIds.add(payout.getEvidence().getAccountId());
+            if (PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
+                outcome.addReceipts(toEvidence(receipt));
+            } else {
+                outcome.addConflicts(
+                        receipt.getInvalidReason().isEmpty()
+                                ? ReceiptConflicts.createMismatch(receipt)
+                                : ReceiptConflicts.createInvalid(receipt));
+            }
+        }
+        return accountIds;
+    }
+
+    private void recordComparison(long position, OutboxBatch batch, int reportedCount, long matchedCount) {
         mayLeaveUncertain |= matchedCount < batch.getIdempotencyKeysCount();
         if (matchedCount < reportedCount) {
             mismatchedGateways.add(batch.getGateway());

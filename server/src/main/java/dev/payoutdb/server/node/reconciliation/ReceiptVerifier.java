@@ -249,7 +249,8 @@ final class ReceiptVerifier {
         }
         appender.reconstructBody(payout, receipt, source);
         if (!payout.getReceiptId().isEmpty()) {
-            return explainSecondReceipt(payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout), receipt);
+            return ReceiptConflicts.explainSecondReceipt(
+                    payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout), receipt);
         }
         String secondReceipt = addToOutcome(receipt, outcome);
         boolean isUnsent = PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy();
@@ -339,7 +340,7 @@ final class ReceiptVerifier {
     private @Nullable String addToOutcome(Receipt receipt, BatchOutcome.Builder outcome) {
         Receipt appended = unappliedReceipts.putIfAbsent(receipt.getIdempotencyKey(), receipt);
         if (appended != null) {
-            return explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt);
+            return ReceiptConflicts.explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt);
         }
         outcome.addReceipts(BatchMonitor.toEvidence(receipt));
         return null;
@@ -350,18 +351,8 @@ final class ReceiptVerifier {
         Receipt appended = unappliedReceipts.get(receipt.getIdempotencyKey());
         return appended != null
                 && !receipt.getMayBeReturn()
-                && explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt) == null;
-    }
-
-    private static @Nullable String explainSecondReceipt(
-            String knownReceiptId, boolean isKnownDeclined, Receipt receipt) {
-        if (receipt.getDeclined() != isKnownDeclined) {
-            return "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
-        }
-        return knownReceiptId.equals(receipt.getReceiptId())
-                ? null
-                : "The provider has two receipts for this key: receipt_id=%s and receipt_id=%s."
-                        .formatted(knownReceiptId, receipt.getReceiptId());
+                && ReceiptConflicts.explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt)
+                        == null;
     }
 
     /** Returns whether this shard has a receipt that no batch explains, in its state or on the way there. */

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -24,6 +25,7 @@ final class AggregateMigration {
         long conflictCount;
         long withdrawnCount;
         long stoppedCount;
+        long duplicatePaymentCount;
         final StoredPayRun.Builder hashSums = StoredPayRun.newBuilder();
 
         void addPayout(StoredPayout payout, PayoutSummary summary) {
@@ -48,7 +50,7 @@ final class AggregateMigration {
         StateMigration.convertRows(
                 store,
                 StateTables.PAYOUT_PREFIX,
-                row -> migration.indexPayout(Protos.parse(StoredPayout.parser(), row.value())));
+                row -> migration.indexPayout(store, Protos.parse(StoredPayout.parser(), row.value())));
         StateMigration.convertRows(store, StateTables.PAY_RUN_PREFIX, migration::convertPayRun);
         ManifestTable.countStoredKeys(store);
         header.clearOwedTotals()
@@ -56,12 +58,16 @@ final class AggregateMigration {
                 .setConflictCount(migration.shardAggregates.conflictCount);
     }
 
-    private List<Mutation> indexPayout(StoredPayout payout) {
+    private List<Mutation> indexPayout(KeyValueStore store, StoredPayout payout) {
         PayoutSummary summary = PayoutSummary.create(payout);
         shardAggregates.addPayout(payout, summary);
-        aggregatesByPayRun
-                .computeIfAbsent(payout.getEvidence().getPayRunId(), _ -> new Aggregates())
-                .addPayout(payout, summary);
+        Aggregates runAggregates =
+                aggregatesByPayRun.computeIfAbsent(payout.getEvidence().getPayRunId(), _ -> new Aggregates());
+        runAggregates.addPayout(payout, summary);
+        if (payout.getState() == PayoutState.PAID
+                && PayRunRows.hasPaidPredecessor(payout, key -> PayoutResultMigration.findPayout(store, key))) {
+            runAggregates.duplicatePaymentCount++;
+        }
         List<Mutation> mutations = new ArrayList<>();
         if (summary.needsReplacement()) {
             mutations.add(PayoutResultMigration.createIndexEntry(StateTables.FAILED_PREFIX, payout));
@@ -80,6 +86,7 @@ final class AggregateMigration {
                 .addAllOwedTotals(aggregates.owedTotals.toTotals())
                 .setConflictCount(aggregates.conflictCount)
                 .setWithdrawnCount(aggregates.withdrawnCount)
+                .setDuplicatePaymentCount(aggregates.duplicatePaymentCount)
                 .setStoppedCount(aggregates.stoppedCount)
                 .setOriginalKeyHashSum(aggregates.hashSums.getOriginalKeyHashSum())
                 .setReplacementKeyHashSum(aggregates.hashSums.getReplacementKeyHashSum())

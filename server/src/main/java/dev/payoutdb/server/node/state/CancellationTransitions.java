@@ -102,14 +102,25 @@ final class CancellationTransitions {
     private void markEarlierCancellation(
             StoredPayoutOrBuilder payout, Map<String, Long> positionsByRunId, RecordStamp stamp) {
         Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
-        boolean wasReportedAsCancelled = payout.getState() == PayoutState.CANCELLED
-                && payout.getVersion()
-                        < positionsByRunId.getOrDefault(payout.getEvidence().getPayRunId(), 0L);
+        long cancellationPosition =
+                positionsByRunId.getOrDefault(payout.getEvidence().getPayRunId(), 0L);
         if (payout.hasCancelledBy() && !payout.getCancelledBy().equals(runCancellation)) {
             updater.updateWithoutVersion(payout, stamp, row -> row.setCancelledByKey(true));
-        } else if (!payout.hasCancelledBy() && runCancellation != null && !wasReportedAsCancelled) {
+        } else if (runCancellation != null && wasReportedAsTooLate(payout, cancellationPosition)) {
             updater.updateWithoutVersion(payout, stamp, row -> row.setCancellationSuperseded(true));
         }
+    }
+
+    /** The rules before version 4 also accepted, and stopped, a later replacement of a declined or returned payout. */
+    private boolean wasReportedAsTooLate(StoredPayoutOrBuilder payout, long cancellationPosition) {
+        if (!payout.hasCancelledBy()) {
+            return payout.getState() != PayoutState.CANCELLED || payout.getVersion() >= cancellationPosition;
+        }
+        StoredPayoutOrBuilder member = payout;
+        while (member != null && member.getCommitPosition() > cancellationPosition && member.hasCancelledBy()) {
+            member = state.findReplacedPayout(member.getEvidence());
+        }
+        return member != null && member.getState() == PayoutState.DECLINED && !member.hasWrittenOffBy();
     }
 
     void applySweep(PayRunSweep sweep, RecordStamp stamp) {
@@ -158,14 +169,7 @@ final class CancellationTransitions {
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
             PayoutEvidence evidence = payout.getEvidence();
             payRuns.adoptPayout(payout);
-            StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
-            if (original != null) {
-                payRuns.recordReplacement(original.getEvidence(), evidence);
-            }
-            if (!payout.getReplacedBy().isEmpty()) {
-                payRuns.recordReplacement(
-                        evidence, state.getPayoutView(payout.getReplacedBy()).getEvidence());
-            }
+            PayRunRows.linkPayout(state, payout, true);
             Attribution requester = payRuns.findCancellation(evidence);
             if (requester != null && state.usesRulesOfVersion4()) {
                 updater.addCancelledRunKey(payout, stamp);
@@ -181,14 +185,18 @@ final class CancellationTransitions {
         if (state.usesRulesOfVersion4()
                 ? ReplacementRules.permitsWriteOff(state, payout)
                 : PayoutOutcomes.needsReplacement(payout) && !PayoutOutcomes.isDisputed(payout)) {
-            updater.update(payout, stamp, row -> row.setWrittenOffBy(operator));
+            updater.update(payout, stamp, row -> markWrittenOff(row, operator));
             StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, state.getPayoutView(idempotencyKey));
             if (last.getState() == PayoutState.PENDING) {
-                updater.update(last, stamp, row -> markCancelled(row.setWrittenOffBy(operator), operator));
-            } else if (!last.hasWrittenOffBy()) {
-                updater.update(last, stamp, row -> row.setWrittenOffBy(operator));
+                updater.update(last, stamp, row -> markCancelled(markWrittenOff(row, operator), operator));
+            } else if (!PayoutOutcomes.isWrittenOffByOperator(last)) {
+                updater.update(last, stamp, row -> markWrittenOff(row, operator));
             }
         }
+    }
+
+    private static StoredPayout.Builder markWrittenOff(StoredPayout.Builder row, Attribution operator) {
+        return row.setWrittenOffBy(operator).clearWrittenOffWithPayRun();
     }
 
     static void markCancelled(StoredPayout.Builder row, Attribution requester) {

@@ -164,6 +164,11 @@ public final class PayRunTable {
         }
     }
 
+    void addDuplicatePayments(String payRunId, int change) {
+        StoredPayRun.Builder row = openForUpdate(payRunId).row;
+        row.setDuplicatePaymentCount(row.getDuplicatePaymentCount() + change);
+    }
+
     void cancelPayRun(String payRunId, Attribution requester) {
         StoredPayRun.Builder row = openForUpdate(payRunId).row;
         if (!row.hasCancelledBy()) {

@@ -56,7 +56,9 @@ public final class PayoutRules {
     /** A payout that was cancelled on request is not owed, but only its write-off forbids a replacement. */
     public static boolean permitsWriteOff(StoredPayoutOrBuilder payout) {
         return PayoutOutcomes.needsReplacement(payout)
-                || (PayoutOutcomes.isWithdrawn(payout) && payout.hasCancelledBy() && !payout.hasWrittenOffBy());
+                || (PayoutOutcomes.isWithdrawn(payout)
+                        && (payout.hasCancelledBy() || payout.getWrittenOffWithPayRun())
+                        && !PayoutOutcomes.isWrittenOffByOperator(payout));
     }
 
     /** Returns whether an operator may close the payout. */

@@ -44,10 +44,7 @@ final class PayoutUpdater {
         tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
         countIfUnclaimed(payout, 1);
         tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
-        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
-        if (original != null) {
-            tables.payRuns.recordReplacement(original.getEvidence(), evidence);
-        }
+        PayRunRows.linkPayout(state, payout, state.usesRulesOfVersion4());
         updateAggregates(PayoutSummary.ABSENT, payout, stamp);
     }
 
@@ -191,6 +188,8 @@ final class PayoutUpdater {
         before.addIfOwed(state.tables.owedTotals, payout.getEvidence(), -1);
         after.addIfOwed(state.tables.owedTotals, payout.getEvidence(), 1);
         state.tables.payRuns.movePayout(payout, before, after);
+        PayRunRows.recordPaidChange(
+                state, payout, after.computeChange(before, summary -> summary.state() == PayoutState.PAID));
     }
 
     private void updateIndexes(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {

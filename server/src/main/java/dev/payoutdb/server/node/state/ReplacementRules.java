@@ -31,6 +31,23 @@ public final class ReplacementRules {
                 .or(() -> findUnknownSenderRefusal(state, original, replacementKey));
     }
 
+    /**
+     * Returns why the new replacement {@code replacementKey} may not join {@code payRunId}. A cancelled run would stop it, and so
+     * end its original's debt. That is right only for the repetition of a lost replacement.
+     */
+    public static Optional<String> findPayRunRefusal(ShardState state, String replacementKey, String payRunId) {
+        StoredPayRun run = payRunId.isEmpty() ? null : state.getPayRuns().findPayRun(payRunId);
+        if (run == null
+                || !run.hasCancelledBy()
+                || state.ledgers.mayRepeatLostOrders()
+                || state.ledgers.isWithheld(replacementKey)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The pay run %s is cancelled, so it would not pay this replacement. If another run has paid this wage, write the original off. Otherwise submit the replacement with another pay_run_id (--pay-run), or with none."
+                        .formatted(payRunId));
+    }
+
     /** A receipt does not name its sender, and another system repays its failed payments without a link. */
     private static Optional<String> findUnknownSenderRefusal(
             ShardState state, StoredPayout original, String replacementKey) {

@@ -36,11 +36,17 @@ final class ResultTransitions {
     void applyReceipt(Receipt receipt, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
         if (!payout.getReceiptId().isEmpty()) {
+            String explanation = ReceiptConflicts.explainSecondReceipt(
+                    payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout), receipt);
+            if (explanation != null && state.usesRulesOfVersion4()) {
+                applyConflict(ReceiptConflicts.create(receipt, explanation), stamp);
+            }
             return;
         }
         PayoutState result = receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID;
         boolean isLate = (payout.hasResolvedBy() || payout.hasCancelledBy()) && payout.getState() != result;
         boolean opensConflict = isLate && (result == PayoutState.PAID || payout.getState() == PayoutState.PAID);
+        List<PayoutReturn> deferredReturns = listDeferredReturns(payout, receipt.getReceiptId());
         updateResult(payout, stamp, row -> {
             row.setState(result).setReceiptId(receipt.getReceiptId()).setLateReceipt(isLate);
             if (receipt.getDeclined()) {
@@ -53,9 +59,34 @@ final class ResultTransitions {
             }
             row.setConflictOpen(opensConflict || (row.getConflictOpen() && row.getConflictingReceiptsCount() > 0));
         });
+        deferredReturns.forEach(returned -> applyReturn(returned, stamp));
     }
 
-    void applyConflict(ConflictingReceipt received, RecordStamp stamp) {
+    /** A return without an echo is a conflict only while the payout lacks the returned receipt. */
+    void applyConflict(ConflictingReceipt conflict, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.getPayoutView(conflict.getIdempotencyKey());
+        if (!conflict.hasDeferredReturn()) {
+            List<PayoutReturn> deferredReturns = listDeferredReturns(payout, conflict.getReceiptId());
+            addConflict(conflict, stamp);
+            deferredReturns.forEach(returned -> applyReturn(returned, stamp));
+        } else if (PayoutReturns.hasReceipt(payout, conflict.getDeferredReturn().getReturnedReceiptId())) {
+            applyReturn(conflict.getDeferredReturn(), stamp);
+        } else {
+            addConflict(conflict, stamp);
+        }
+    }
+
+    private static List<PayoutReturn> listDeferredReturns(StoredPayoutOrBuilder payout, String returnedReceiptId) {
+        return payout.getConflictingReceiptsCount() == 0
+                ? List.of()
+                : payout.getConflictingReceiptsList().stream()
+                        .filter(ConflictingReceipt::hasDeferredReturn)
+                        .map(ConflictingReceipt::getDeferredReturn)
+                        .filter(returned -> returned.getReturnedReceiptId().equals(returnedReceiptId))
+                        .toList();
+    }
+
+    private void addConflict(ConflictingReceipt received, RecordStamp stamp) {
         boolean comparesResults = state.usesRulesOfVersion4();
         ConflictingReceipt conflict = comparesResults
                 ? received

@@ -90,6 +90,8 @@ public final class PayoutAppender implements StateListener {
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
                 : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey())
+                        .or(() -> ReplacementRules.findPayRunRefusal(
+                                state, request.getIdempotencyKey(), submission.payRunId()))
                         .or(() -> findAmbiguousPayRun(submission, original));
     }
 

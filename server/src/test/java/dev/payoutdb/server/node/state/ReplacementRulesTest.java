@@ -22,6 +22,7 @@ import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutReturn;
@@ -355,6 +356,48 @@ class ReplacementRulesTest {
         long batchPosition = applyBatch(state, REISSUE_KEY);
         cancelRun(REISSUE_KEY);
         return batchPosition;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void owesAReturnedWageThatRelease040ReplacedInItsCancelledRun(boolean followsCancellation) {
+        setRulesVersion(state, 3);
+        applyReceipt(state, "original", false);
+        if (followsCancellation) {
+            cancelRun("original");
+        }
+        applyReturn("original");
+        applyReissueInRun();
+        cancelRun(REISSUE_KEY);
+
+        upgradeRules();
+
+        assertThat(PayoutOutcomes.isOwed(state.getPayout(REISSUE_KEY))).isEqualTo(followsCancellation);
+    }
+
+    @Test
+    void countsADuplicatePaymentThatJoinsThePayRunLater() {
+        startForcedEpoch();
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(state.getPayout("original").getEvidence().toBuilder()
+                                .setIdempotencyKey("rebuilt")
+                                .setReplaces("original")
+                                .clearPayRunId()
+                                .setForcedLedgerEpoch(state.getApplied().getEpoch())));
+        List.of("original", "rebuilt").forEach(key -> applyReceipt(state, key, false));
+
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayRunAdoption(
+                                PayRunAdoption.newBuilder().setPayRunId("run").addIdempotencyKeys("rebuilt")));
+
+        assertThat(state.getPayRuns().findPayRun("run").getDuplicatePaymentCount())
+                .isEqualTo(1);
+        applyReturn("original");
+        assertThat(state.getPayRuns().findPayRun("run")).matches(PayoutOutcomes::areAllRowsPaid);
     }
 
     @Test

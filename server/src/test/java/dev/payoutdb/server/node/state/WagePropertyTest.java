@@ -17,15 +17,19 @@ import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.ManifestUpdate;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -38,6 +42,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,14 +60,19 @@ class WagePropertyTest {
     private static final Attribution OPERATOR =
             Attribution.newBuilder().setActor("operator").setReason("test").build();
 
-    private static final List<BankResult> ARRIVAL_RESULTS =
-            List.of(BankResult.LOST, BankResult.DECLINED, BankResult.PAID, BankResult.PAID_TO_OTHER_ACCOUNT);
+    private static final List<BankResult> ARRIVAL_RESULTS = List.of(
+            BankResult.LOST,
+            BankResult.DECLINED,
+            BankResult.PAID,
+            BankResult.PAID_TO_OTHER_ACCOUNT,
+            BankResult.PAID_AFTER_DECLINE);
 
     private enum BankResult {
         LOST,
         DECLINED,
         PAID,
         PAID_TO_OTHER_ACCOUNT,
+        PAID_AFTER_DECLINE,
         RETURNED
     }
 
@@ -85,7 +95,7 @@ class WagePropertyTest {
     void paysEachWageOnceOrReportsItAsOwed() {
         long owedCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            Wage wage = new Wage(seed);
+            Wage wage = new Wage(seed, false);
             for (int step = 0; step < STEP_COUNT; step++) {
                 wage.runStep();
                 wage.readExport();
@@ -103,6 +113,25 @@ class WagePropertyTest {
         }
         assertThat(coveredCases)
                 .containsExactly("corrected run", "owed", "owed with conflict", "paid", "paid by reissue", "write-off");
+    }
+
+    /** A resolution that the bank later contradicts leaves unneeded replacements, and rows that are paid twice. */
+    @Test
+    void countsPaidRowsAfterFalseResolutions() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Wage wage = new Wage(seed, true);
+            for (int step = 0; step < 2 * STEP_COUNT; step++) {
+                if (step == STEP_COUNT) {
+                    wage.delayedSteps.addAll(wage.lateReceiptSteps);
+                }
+                wage.runStep();
+                wage.verifyPaidRows();
+            }
+        }
+        List<Object> expected = describePayRuns(SEED_COUNT - 1);
+        restoreFromVersion3();
+        assertThat(describePayRuns(SEED_COUNT - 1)).isEqualTo(expected);
+        assertThat(coveredCases).contains("duplicate payment", "paid and replaced elsewhere", "paid only elsewhere");
     }
 
     private List<Object> describePayRuns(int lastSeed) {
@@ -124,6 +153,7 @@ class WagePropertyTest {
                         row.key(),
                         Protos.parse(StoredPayRun.parser(), row.value()).toBuilder()
                                 .clearStoppedCount()
+                                .clearDuplicatePaymentCount()
                                 .clearOriginalKeyHashSum()
                                 .clearReplacementKeyHashSum()
                                 .build()
@@ -141,11 +171,13 @@ class WagePropertyTest {
 
     private final class Wage {
         private final int seed;
+        private final boolean hasFalseResolutions;
         private final Random random;
         private final String payRunId;
         private final List<String> keys = new ArrayList<>();
         private final Map<String, BankResult> bankResults = new HashMap<>();
         private final List<Runnable> delayedSteps = new ArrayList<>();
+        private final List<Runnable> lateReceiptSteps = new ArrayList<>();
         private boolean isReissueInFlight;
         private boolean wasTooLate;
         private boolean wasExportedAsTooLate;
@@ -153,7 +185,8 @@ class WagePropertyTest {
         private boolean isPaidByCorrectedRun;
         private boolean isCancelledOnRequest;
 
-        Wage(int seed) {
+        Wage(int seed, boolean hasFalseResolutions) {
+            this.hasFalseResolutions = hasFalseResolutions;
             this.seed = seed;
             random = new Random(seed);
             payRunId = "run" + seed;
@@ -163,7 +196,49 @@ class WagePropertyTest {
                             .setManifestUpdate(ManifestUpdate.newBuilder()
                                     .setPayRunId(payRunId)
                                     .addAllIdempotencyKeys(List.of("wage" + seed, "wage" + seed))));
+            if (random.nextInt(10) == 0) {
+                logEarlierPayment("wage" + seed);
+            }
             submitPayout("wage" + seed, "", payRunId);
+        }
+
+        /** The receipt of an earlier system, and perhaps its return, are read in any order before the payout exists. */
+        private void logEarlierPayment(String key) {
+            List<Receipt> receipts = new ArrayList<>(List.of(createReceipt(key, "receipt", false)));
+            boolean isReturned = random.nextBoolean();
+            bankResults.put(key, isReturned ? BankResult.RETURNED : BankResult.PAID);
+            if (isReturned) {
+                receipts.add(random.nextInt(2), createReturn(key));
+            }
+            for (Receipt receipt : receipts) {
+                applyRecord(
+                        state,
+                        LogRecord.newBuilder()
+                                .setUnexplainedReceipt(UnexplainedReceipt.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setAccountId(receipt.getLacksAmount() ? "" : "worker" + seed)
+                                        .setKind(
+                                                receipt.getLacksAmount()
+                                                        ? UnexplainedReceipt.Kind.INVALID
+                                                        : UnexplainedReceipt.Kind.UNKNOWN_KEY)
+                                        .setReceipt(receipt)));
+            }
+        }
+
+        private static Receipt createReceipt(String key, String receiptId, boolean isDeclined) {
+            return Receipt.newBuilder()
+                    .setIdempotencyKey(key)
+                    .setReceiptId(receiptId)
+                    .setDeclined(isDeclined)
+                    .build();
+        }
+
+        private Receipt createReturn(String key) {
+            return random.nextBoolean()
+                    ? BankProvider.createReturnWithoutEcho(key, "return", "receipt", "R02", true)
+                    : createReceipt(key, "return", true).toBuilder()
+                            .setReturnedReceiptId("receipt")
+                            .build();
         }
 
         void runStep() {
@@ -173,8 +248,16 @@ class WagePropertyTest {
                 runDelayedStep();
             } else if (choice < 50) {
                 sendPayout(key);
+            } else if (choice < 62) {
+                replacePayout(
+                        key,
+                        Reissues.deriveKey(key),
+                        state.getPayout(key).getEvidence().getPayRunId());
             } else if (choice < 68) {
-                reissuePayout(key);
+                // Outside its run, the operator replaces no wage that a corrected file pays.
+                boolean staysInRun =
+                        random.nextBoolean() || isPaidByCorrectedRun || classifyWage() == CancellationGroup.STOPPED;
+                replacePayout(key, key + "-corrected", staysInRun ? payRunId : "correction" + seed);
             } else if (choice < 80) {
                 resolvePayout(key);
             } else if (choice < 87) {
@@ -228,45 +311,55 @@ class WagePropertyTest {
                 outcome.addConflicts(
                         ConflictingReceipt.newBuilder().setIdempotencyKey(key).setReceiptId("receipt"));
             } else if (result != BankResult.LOST) {
-                outcome.addReceipts(Receipt.newBuilder()
-                        .setIdempotencyKey(key)
-                        .setReceiptId("receipt")
-                        .setDeclined(result == BankResult.DECLINED));
+                PullStatus.Builder reply = PullStatus.newBuilder();
+                if (result == BankResult.PAID_AFTER_DECLINE) {
+                    reply.addReceipts(createReceipt(key, "decline", true));
+                }
+                reply.addReceipts(createReceipt(key, "receipt", result == BankResult.DECLINED));
+                BatchMonitor.addReceipts(
+                        state, OutboxBatch.newBuilder().addIdempotencyKeys(key).build(), reply.build(), outcome);
             }
-            delayedSteps.add(() -> applyRecord(state, LogRecord.newBuilder().setOutcome(outcome)));
+            (hasFalseResolutions && random.nextBoolean() ? lateReceiptSteps : delayedSteps)
+                    .add(() -> applyRecord(state, LogRecord.newBuilder().setOutcome(outcome)));
         }
 
+        /** The primary appends a return without an echo as a conflict if it has not seen the returned receipt. */
         private void returnPayout(String key) {
-            if (bankResults.replace(key, BankResult.PAID, BankResult.RETURNED)) {
-                delayedSteps.add(() -> applyRecord(
-                        state,
-                        LogRecord.newBuilder()
-                                .setPayoutReturn(PayoutReturn.newBuilder()
-                                        .setIdempotencyKey(key)
-                                        .setReceiptId("return")
-                                        .setReturnedReceiptId("receipt"))));
+            if (isPaidByBank(key)) {
+                bankResults.put(key, BankResult.RETURNED);
+                Receipt returned = createReturn(key);
+                LogRecord.Builder record =
+                        returned.getLacksAmount() && !PayoutReturns.hasReceipt(state.getPayout(key), "receipt")
+                                ? LogRecord.newBuilder()
+                                        .setOutcome(BatchOutcome.newBuilder()
+                                                .addConflicts(ReceiptConflicts.createInvalid(returned)))
+                                : LogRecord.newBuilder().setPayoutReturn(PayoutReturns.create(returned));
+                delayedSteps.add(() -> applyRecord(state, record));
             }
+        }
+
+        private boolean isPaidByBank(String key) {
+            return bankResults.get(key) == BankResult.PAID || bankResults.get(key) == BankResult.PAID_AFTER_DECLINE;
         }
 
         /** As on a primary, other records may be applied between the check and the new payout. */
-        private void reissuePayout(String key) {
-            String reissueKey = Reissues.deriveKey(key);
+        private void replacePayout(String key, String replacementKey, String joinedPayRunId) {
             if (isReissueInFlight
-                    || ReplacementRules.findRefusal(state, state.getPayout(key), reissueKey)
+                    || ReplacementRules.findRefusal(state, state.getPayout(key), replacementKey)
+                            .or(() -> ReplacementRules.findPayRunRefusal(state, replacementKey, joinedPayRunId))
                             .isPresent()) {
                 return;
             }
-            String joinedPayRunId = getPayRun().hasCancelledBy() ? "" : payRunId;
             isReissueInFlight = true;
             delayedSteps.add(() -> {
-                submitPayout(reissueKey, key, joinedPayRunId);
+                submitPayout(replacementKey, key, joinedPayRunId);
                 isReissueInFlight = false;
             });
         }
 
         private void resolvePayout(String key) {
             PayoutState answer = switch (bankResults.getOrDefault(key, BankResult.LOST)) {
-                case PAID, RETURNED -> PayoutState.PAID;
+                case PAID, PAID_AFTER_DECLINE, RETURNED -> PayoutState.PAID;
                 case DECLINED -> random.nextBoolean() ? PayoutState.DECLINED : PayoutState.CANCELLED;
                 case LOST, PAID_TO_OTHER_ACCOUNT -> PayoutState.CANCELLED;
             };
@@ -274,7 +367,7 @@ class WagePropertyTest {
                     .setResolve(Resolution.newBuilder()
                             .setIdempotencyKey(key)
                             .setExpectedVersion(state.getPayout(key).getVersion())
-                            .setState(answer)));
+                            .setState(hasFalseResolutions ? PayoutState.CANCELLED : answer)));
         }
 
         private void settleConflict(String key) {
@@ -282,20 +375,29 @@ class WagePropertyTest {
                     .setSettleConflict(ConflictSettlement.newBuilder()
                             .setIdempotencyKey(key)
                             .setExpectedVersion(state.getPayout(key).getVersion())
-                            .setReceiptsReversed(random.nextBoolean())));
+                            .setReceiptsReversed(random.nextBoolean() && !isPaidByBank(key))));
         }
 
         /** The worker gets a cheque if the write-off succeeds. */
         private void writeOffPayout(String key) {
-            if (!isPaidByCorrectedRun && ReplacementRules.permitsWriteOff(state, state.getPayout(key))) {
+            boolean isPermitted = ReplacementRules.permitsWriteOff(state, state.getPayout(key));
+            assertThat(isPermitted || classifyWage() != CancellationGroup.STOPPED)
+                    .as("seed=%d", seed)
+                    .isTrue();
+            if (isPermitted && !isPaidByCorrectedRun && !bankResults.containsValue(BankResult.PAID_AFTER_DECLINE)) {
                 applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(key));
                 assertThat(state.getPayout(key).hasWrittenOffBy()).isTrue();
+                assertThat(classifyWage()).as("seed=%d", seed).isEqualTo(CancellationGroup.TOO_LATE);
                 isPaidByCheque = true;
                 coveredCases.add("write-off");
             }
         }
 
-        /** A corrected run pays the worker if the reply counts the wage as stopped. */
+        private CancellationGroup classifyWage() {
+            return CancellationGroup.classify(state.getPayout(keys.getLast()));
+        }
+
+        /** A cheque or a corrected run pays the worker if the reply counts the wage as stopped. */
         private void cancelPayRun() {
             applyAction(OperatorAction.newBuilder().setCancelPayRunId(payRunId));
             applyRecord(
@@ -309,6 +411,9 @@ class WagePropertyTest {
                     .as("seed=%d", seed)
                     .isFalse();
             wasTooLate |= !isReissueInFlight && group == CancellationGroup.TOO_LATE;
+            if (group == CancellationGroup.STOPPED && random.nextInt(4) == 0) {
+                writeOffPayout(keys.get(random.nextInt(keys.size())));
+            }
             if (getPayRun().getStoppedCount() > 0 && !isPaidByCorrectedRun) {
                 assertThat(PayoutOutcomes.isOwed(last)).as("seed=%d", seed).isFalse();
                 isPaidByCorrectedRun = true;
@@ -347,7 +452,7 @@ class WagePropertyTest {
         }
 
         long countPayments() {
-            return bankResults.values().stream().filter(BankResult.PAID::equals).count()
+            return keys.stream().filter(this::isPaidByBank).count()
                     + (isPaidByCheque ? 1 : 0)
                     + (isPaidByCorrectedRun ? 1 : 0);
         }
@@ -359,6 +464,47 @@ class WagePropertyTest {
                     .count();
         }
 
+        private Map<String, StoredPayRun> listPayRuns() {
+            return keys.stream()
+                    .map(key -> state.getPayout(key).getEvidence().getPayRunId())
+                    .distinct()
+                    .collect(Collectors.toMap(
+                            runId -> runId,
+                            runId -> Objects.requireNonNull(state.getPayRuns().findPayRun(runId))));
+        }
+
+        /** The consecutive payouts of the chain that have the same pay run are one row of it. */
+        void verifyPaidRows() {
+            List<StoredPayout> chain = keys.stream().map(state::getPayout).toList();
+            Set<String> unpaidRunIds = new TreeSet<>();
+            int paidCount = 0;
+            for (int index = 0; index < chain.size(); index++) {
+                StoredPayout payout = chain.get(index);
+                String runId = payout.getEvidence().getPayRunId();
+                paidCount += payout.getState() == PayoutState.PAID ? 1 : 0;
+                boolean isReplaced = index + 1 < chain.size();
+                if (isReplaced
+                        && chain.get(index + 1).getEvidence().getPayRunId().equals(runId)) {
+                    continue;
+                }
+                if (paidCount == 0) {
+                    unpaidRunIds.add(runId);
+                }
+                if (paidCount > 1) {
+                    coveredCases.add("duplicate payment");
+                } else if (paidCount == 1 && isReplaced) {
+                    coveredCases.add("paid and replaced elsewhere");
+                } else if (paidCount == 0 && payout.getReplacesPaidPayout() && !payout.getReplacesDisputedPayout()) {
+                    coveredCases.add("paid only elsewhere");
+                }
+                paidCount = 0;
+            }
+            listPayRuns()
+                    .forEach((runId, run) -> assertThat(PayoutOutcomes.areAllRowsPaid(run))
+                            .as("seed=%d pay_run_id=%s", seed, runId)
+                            .isEqualTo(!unpaidRunIds.contains(runId)));
+        }
+
         void verifyFinalState() {
             while (!delayedSteps.isEmpty()) {
                 runDelayedStep();
@@ -366,11 +512,15 @@ class WagePropertyTest {
             reviewConflictAfterCorrectedRun();
             StoredPayout last = state.getPayout(keys.getLast());
             boolean isStoppedWithPayRun = last.hasCancelledBy() && getPayRun().hasCancelledBy();
-            long expectedOwedCount = countPayments() == 1 || isCancelledOnRequest || isStoppedWithPayRun ? 0 : 1;
+            // A conflicting receipt is no proof of payment, so its payout stays owed.
+            boolean isProvenPaid = countPayments() == 1 && !bankResults.containsValue(BankResult.PAID_AFTER_DECLINE);
+            long expectedOwedCount = isProvenPaid || isCancelledOnRequest || isStoppedWithPayRun ? 0 : 1;
             if (!isCancelledOnRequest || keys.size() == 1) {
                 assertThat(countOwed()).as("seed=%d %s", seed, last).isEqualTo(expectedOwedCount);
             }
-            assertThat(sumCounts(getPayRun().getOwedTotalsList()))
+            assertThat(listPayRuns().values().stream()
+                            .mapToLong(run -> sumCounts(run.getOwedTotalsList()))
+                            .sum())
                     .as("seed=%d", seed)
                     .isEqualTo(countOwed());
             if (countOwed() > 0) {

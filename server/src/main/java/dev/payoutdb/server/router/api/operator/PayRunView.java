@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayRunReply;
@@ -101,7 +102,8 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                         && !mayOmitPayouts()
                         && payoutCount > 0
                         && owedTotals.isEmpty()
-                        && withdrawnCount + conflictCount + movedCount + missingCount == 0);
+                        && streamParts().allMatch(PayoutOutcomes::areAllRowsPaid)
+                        && withdrawnCount + conflictCount + missingCount == 0);
         json.writeNumberField("payout_count", payoutCount);
         json.writeNumberField("replacement_count", replacementCount);
         json.writeNumberField("replaced_elsewhere_count", movedCount);
