@@ -36,11 +36,16 @@ public final class PayoutOutcomes {
     public static Optional<ConflictingReceipt> findPayingConflict(StoredPayoutOrBuilder payout) {
         for (int index = 0; index < payout.getConflictingReceiptsCount(); index++) {
             ConflictingReceipt conflict = payout.getConflictingReceipts(index);
-            if (!conflict.getDeclined() && !conflict.getReversed()) {
+            if (isPaying(conflict)) {
                 return Optional.of(conflict);
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether {@code conflict} may have left money with the worker. */
+    public static boolean isPaying(ConflictingReceipt conflict) {
+        return !conflict.getDeclined() && !conflict.getReversed();
     }
 
     /** Returns whether the worker still waits for this payout, or for a replacement of it. */

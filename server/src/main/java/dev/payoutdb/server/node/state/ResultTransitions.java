@@ -57,7 +57,12 @@ final class ResultTransitions {
             if (index >= 0) {
                 row.removeConflictingReceipts(index);
             }
-            row.setConflictOpen(opensConflict || (row.getConflictOpen() && row.getConflictingReceiptsCount() > 0));
+            boolean isSecondPayment = state.usesRulesOfVersion4()
+                    && result == PayoutState.PAID
+                    && PayoutOutcomes.listIdentifiedConflicts(row).stream().anyMatch(PayoutOutcomes::isPaying);
+            row.setConflictOpen(opensConflict
+                    || isSecondPayment
+                    || (row.getConflictOpen() && row.getConflictingReceiptsCount() > 0));
         });
         deferredReturns.forEach(returned -> applyReturn(returned, stamp));
     }

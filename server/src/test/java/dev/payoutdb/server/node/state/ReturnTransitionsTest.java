@@ -275,6 +275,20 @@ class ReturnTransitionsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"second, false, true", "second, true, false", "receipt, false, false"})
+    void opensAConflictForASecondPaymentAfterAReviewedOne(
+            String receiptId, boolean isDeclined, boolean expectsConflict) {
+        applyPayout("key");
+        TestRecords.applyBatch(state, "key");
+        applyConflict(createReceipt("key", 250));
+        settleConflict(false);
+
+        applyEntry(BankProvider.createReceipt(createRequest("key", WAGE), receiptId, isDeclined));
+
+        assertThat(state.getPayout("key").getConflictOpen()).isEqualTo(expectsConflict);
+    }
+
     private void applyFirstRecordsOfNewRules() {
         TestRecords.setRulesVersion(state, ShardState.RULES_VERSION);
         applyRecord(state, LogRecord.newBuilder().setEpochStart(EpochStart.getDefaultInstance()));
