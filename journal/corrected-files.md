@@ -35,4 +35,4 @@ One closure needs no statement: a new run with exactly the stopped wages. Every 
 
 ## Limits
 
-A corrected file without `--corrects` that changes a too-late row's amount is paid, because it equals the salary after a cancelled bonus. So is a further corrected file without that option, under another ID, after the closure.
+A further corrected file without `--corrects`, under another ID and after the closure, equals next month's wages and is paid.

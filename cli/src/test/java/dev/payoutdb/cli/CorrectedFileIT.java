@@ -60,7 +60,23 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkUndeclaredCorrection,
                 this::checkCancelledCorrection,
                 this::checkCorrectionAfterNextPeriod,
+                this::checkUndeclaredFileWithChangedAmounts,
+                this::checkChangedAmountsOfAStoppedAndATooLateWage,
                 this::checkUncancelledRunId);
+    }
+
+    private void checkUndeclaredFileWithChangedAmounts() throws IOException {
+        cancelRun("l", "wrong-l1,l1,9.50\n", "wrong-l2,l2,9.50\n");
+        assertRefusal("fixed-l1,l1,9.75\nfixed-l2,l2,9.75\n", "wrong-l1");
+        runCommand(0, "pay", writePayroll("next-l1,l1,9.75\n"), "--close-run=l");
+    }
+
+    private void checkChangedAmountsOfAStoppedAndATooLateWage() throws IOException {
+        cancelRun("m", "wrong-salary-m,m,9.50\n", "wrong-bonus-m,m,1.00\n");
+        assertThat(runCommand(5, "pay", writePayroll("fixed-salary-m,m,9.75\nfixed-bonus-m,m,1.25\n"), "--corrects=m")
+                        .errorOutput())
+                .contains("what the key wrong-salary-m has paid");
+        runCommand(0, "pay", writePayroll("fixed-bonus-m,m,1.25\n"), "--corrects=m");
     }
 
     private void checkLaterPayoutsInFileWithoutStoppedAccount() throws IOException {

@@ -190,11 +190,10 @@ final class CancelledRuns {
             if (relation == Relation.UNKNOWN && runChains.stream().anyMatch(CancelledRuns::isChainStopped)) {
                 stoppedRunIds.add(runId);
             }
+            // A correction may change the amounts. If the account has more rows than stopped wages, one was too late.
+            boolean matchesAnyAmount = rows.size()
+                    > runChains.stream().filter(CancelledRuns::isChainStopped).count();
             for (PayrollRow row : rows) {
-                // A correction may change the amount. If no wage of the account was stopped, the row can only be one
-                // that was too late.
-                boolean matchesAnyAmount = relation == Relation.CORRECTED_BY_FILE
-                        && runChains.stream().noneMatch(CancelledRuns::isChainStopped);
                 List<PayoutChain> matchingChains = runChains.stream()
                         .filter(chain ->
                                 matchesAnyAmount || chain.hasPayout(payout -> hasEqualAmount(payout, row.request())))
