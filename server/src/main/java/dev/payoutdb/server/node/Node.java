@@ -362,7 +362,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     private void receiveAdminRequest(String router, Envelope envelope) {
         PromotionRequest request = envelope.getAdminRequest().getFailover();
-        long epoch = getKnownEpoch();
+        // The only survivor may have missed the epoch that the router has verified.
+        long epoch = Math.max(getKnownEpoch(), request.getForce() ? request.getExpectedEpoch() : 0);
         if (!envelope.getAdminRequest().hasFailover()) {
             AdminResults.reply(
                     context,

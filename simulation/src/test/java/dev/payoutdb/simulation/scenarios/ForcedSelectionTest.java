@@ -13,6 +13,8 @@ import java.util.List;
 
 /** A forced failover discards no log that it can reach, and deposes no primary that followed its request. */
 class ForcedSelectionTest extends ForcedScenario {
+    private String witnessedKey;
+
     @SeededTest
     void ignoresARequestThatArrivesAfterAnotherNodeWasPromoted(long seed) {
         startWithOneRegion(seed, 1);
@@ -35,12 +37,57 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @SeededTest
-    void waitsForTheSealOfASurvivingWitnessWithASlowDisk(long seed) {
+    void copiesFromASurvivingWitnessWithASlowDisk(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        survivor.getLoop().setDiskDelayMs(2_000);
+        cluster.runFor(3_000);
+
+        forceFailover();
+
+        survivor.getLoop().setDiskDelayMs(0);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void copiesFromTheOldGroupAfterAnUnfinishedForcedCandidacy(long seed) {
+        keepPayoutAtOneWitness(seed);
+        cluster.runFor(3_000);
+        operator.forceFailover(westReplica, SPARE_WITNESS_GROUP);
+        cluster.runFor(1_000);
+        westReplica.crash();
+        cluster.runFor(3_000);
+
+        forceFailover();
+
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void promotesANodeThatMissedAnEpoch(long seed) {
+        startWithOneRegion(seed, 1);
+        cluster.runFor(1_000);
+        standby.crash();
+        westReplica.crash();
+        awaitPromotionAfter(() -> restart(firstPrimary));
+        loseEast();
+        // An announcement in flight would tell it the epoch.
+        cluster.runFor(3_000);
+        standby.start();
+        cluster.runFor(3_000);
+
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
+
+        confirmAndSignOff();
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    /** Returns the only machine that still has the unsent payout {@link #witnessedKey}. */
+    private Machine keepPayoutAtOneWitness(long seed) {
         startWithOneRegion(seed, 1);
         setBankConnected(false);
         stallReplication();
         cluster.runFor(1_000);
-        String key = writePayout();
+        witnessedKey = writePayout();
         cluster.runFor(1_000);
         List<Machine> east = cluster.getMachines(Site.EAST);
         Machine survivor = east.stream()
@@ -49,15 +96,13 @@ class ForcedSelectionTest extends ForcedScenario {
                 .orElseThrow();
         east.stream().filter(machine -> !machine.equals(survivor)).forEach(Machine::destroy);
         network.removeAllFilters();
-        survivor.getLoop().setDiskDelayMs(2_000);
-        cluster.runFor(3_000);
+        return survivor;
+    }
 
-        forceFailover();
-
-        survivor.getLoop().setDiskDelayMs(0);
+    private void awaitPaymentOfWitnessedPayout() {
         setBankConnected(true);
         confirmAndSignOff();
-        awaitReceipts(List.of(key));
+        awaitReceipts(List.of(witnessedKey));
     }
 
     @SeededTest

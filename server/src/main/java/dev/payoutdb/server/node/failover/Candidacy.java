@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.Seal;
 import dev.payoutdb.core.proto.SealTarget;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.TakeEpoch;
+import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -43,9 +44,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
-
-    /** How long a forced candidacy waits for the seal of a witness that has answered the survey with a longer log. */
-    private static final long FORCED_SEAL_TIMEOUT_MS = 60_000;
 
     /**
      * What the failure detector knew.
@@ -81,6 +79,7 @@ public final class Candidacy {
     private final Map<String, WitnessStatus> sealed = new LinkedHashMap<>();
 
     private final Map<String, LogSummary> nodeLogs = new LinkedHashMap<>();
+    private final Map<String, WitnessStatus> unsealedStatuses = new LinkedHashMap<>();
     private final List<SealTarget> sealTargets = new ArrayList<>();
     private long progress;
     private long lastProgressAtMs;
@@ -185,8 +184,7 @@ public final class Candidacy {
         recordProgress();
         sendSeals();
         if (isForced()) {
-            long deadlineMs = context.getMonotonicMs() + FORCED_SEAL_TIMEOUT_MS;
-            scope.schedule(Recovery.FORCED_SURVEY_MS, () -> awaitReachableSeals(deadlineMs));
+            scope.schedule(Recovery.FORCED_SURVEY_MS, this::selectReachableLog);
         }
     }
 
@@ -214,6 +212,7 @@ public final class Candidacy {
         boolean startsRestore =
                 epochStart.getRestore().hasBackup() && epochStart.getTrigger() == PromotionTrigger.NO_TRIGGER;
         if (isForced() && !startsRestore && !recovery.hasReached(Phase.COPYING_TAIL)) {
+            queryAllWitnesses();
             for (String node : context.getPeerNodes()) {
                 scope.request(
                         node,
@@ -263,25 +262,27 @@ public final class Candidacy {
                 .toList();
     }
 
-    /** A seal needs an fsync, which the survey's query did not. */
-    private void awaitReachableSeals(long deadlineMs) {
-        boolean isSealMissing = inputs.survey().entrySet().stream()
-                .anyMatch(entry -> !sealed.containsKey(entry.getKey())
-                        && LogSummaries.BY_END.compare(
-                                        entry.getValue().getLog(),
-                                        context.getLog().getSummary())
-                                > 0);
-        if (isSealMissing && context.getMonotonicMs() < deadlineMs) {
-            recordProgress();
-            scope.schedule(Recovery.RESEND_INTERVAL_MS, () -> awaitReachableSeals(deadlineMs));
-        } else {
-            selectReachableLog();
+    /** A seal's reply waits for an fsync, and an unfinished forced candidacy may have replaced the group that has the records. */
+    private void queryAllWitnesses() {
+        for (String witness : context.getProcessNames(ProcessKind.WITNESS)) {
+            scope.request(
+                    witness,
+                    context.createMessage().setWitnessQuery(WitnessQuery.getDefaultInstance()),
+                    Recovery.FORCED_SURVEY_MS,
+                    reply -> unsealedStatuses.put(witness, reply.getWitnessStatus()),
+                    () -> {});
         }
     }
 
     /** Without a seal quorum, takes the most advanced reachable log that continues this node's committed log. */
     private void selectReachableLog() {
         List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
+        sources.forEach(source -> unsealedStatuses.remove(source.name()));
+        unsealedStatuses.forEach((witness, status) -> {
+            if (SealQuorum.isCurrent(status, context.getState().getLedgers().getForcedEpoch())) {
+                sources.add(CopyPlan.Source.createUnfenced(witness, status.getLog()));
+            }
+        });
         nodeLogs.forEach((node, log) -> sources.add(CopyPlan.Source.createUnfenced(node, log)));
         LogSummary ownLog = context.getLog().getSummary();
         List<LogSummary> logs = sources.stream().map(CopyPlan.Source::log).toList();

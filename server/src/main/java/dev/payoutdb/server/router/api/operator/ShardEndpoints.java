@@ -173,7 +173,7 @@ public final class ShardEndpoints {
         }
         // The target checks the epoch too, but a lagging target may not know the newest one.
         long epoch = getView(shard).getEpoch();
-        if (epoch > promotion.getExpectedEpoch()) {
+        if (promotion.getForce() ? epoch != promotion.getExpectedEpoch() : epoch > promotion.getExpectedEpoch()) {
             throw new Problem(
                     ProblemCode.VERSION_CONFLICT,
                     "Shard %d has epoch=%d, not expected_epoch=%d."
