@@ -144,3 +144,15 @@ The check still counted them as known only from a witness. It now forgets them w
 
 `console.test.js` once counted 0 uncertain payouts instead of 5. After the click it waited for any table row, and the previous page has rows until the browser's `hashchange` event.
 The count could then meet the new page while it loaded. This cause is inferred from the code. The test now waits for the new page first, and its assertion is unchanged.
+
+## Corrected files, restores and receipts
+
+Models that had not written these changes reviewed them by reading.
+
+| Test | Verdict |
+|---|---|
+| `CorrectedFileIT`, `InputRulesIT`, `CancelledRunCheckTest` | Every refusal is still asserted. Four tests that required the next period to be paid without an option were replaced or removed, because `pay` now [asks once](corrected-files.md). That is a changed contract, not a fix. |
+| `HealthIT` | Looser in time. Its set-up waited 60 s for the end of `gateway_impaired`, which may last 60 s after its cause, and failed on two cores. It now waits 75 s more. |
+| `LostReplacementTest` | One expected failure ended with another trigger: two settlements remove the conflict, and one still leaves it. |
+| `PayRunAudit` | As strict, but it copies the product's rule for the inherited mark, and so cannot show that rule to be wrong. |
+| `PayRetryAfterTest`, `RouterRequestTest`, `CancellationTest`, `ForcedFailoverTest`, `UnfinishedRestoreTest`, `BankEchoTest`, `RepeatedReissueTest`, `BackupIT` | As strict, or stricter |

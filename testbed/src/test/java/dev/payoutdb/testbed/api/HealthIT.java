@@ -66,7 +66,7 @@ class HealthIT {
         });
         // After repeated faults, a gateway stays impaired for 60 s beyond the last one.
         awaitCluster()
-                .atMost(Duration.ofMinutes(2))
+                .atMost(Duration.ofSeconds(75))
                 .untilAsserted(
                         () -> assertThat(api.auditor.getJson("/v1/health").get("conditions"))
                                 .isEmpty());

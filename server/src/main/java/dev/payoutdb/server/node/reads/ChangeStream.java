@@ -43,11 +43,17 @@ final class ChangeStream {
         }
     }
 
+    void recordAccount(String accountId, long position) {
+        if (log != null) {
+            log.add(ChangeHashes.hashAccount(accountId), position);
+        }
+    }
+
     void recordPayout(StoredPayoutOrBuilder payout, long position) {
         // A change that clients cannot see, such as entering a batch, leaves the version as it was.
         if (log != null && payout.getVersion() >= position) {
             log.add(ChangeHashes.hashKey(payout.getEvidence().getIdempotencyKey()), position);
-            log.add(ChangeHashes.hashAccount(payout.getEvidence().getAccountId()), position);
+            recordAccount(payout.getEvidence().getAccountId(), position);
         }
     }
 

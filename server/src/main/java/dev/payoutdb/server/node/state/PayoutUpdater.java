@@ -152,6 +152,7 @@ final class PayoutUpdater {
         requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
                 .addCancelledRunKey(evidence.getIdempotencyKey());
         state.tables.accounts.pack(evidence.getAccountId());
+        state.getListeners().forEach(listener -> listener.onAccountChanged(evidence.getAccountId(), stamp.position()));
         notifyListeners(payout, stamp);
     }
 
