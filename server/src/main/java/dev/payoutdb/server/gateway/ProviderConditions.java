@@ -35,12 +35,15 @@ final class ProviderConditions {
     /** Adds the conditions. Those that stop payments get {@code stopSeverity}. */
     void reportConditions(Conditions.Sink sink, Severity stopSeverity) {
         describeFailure()
-                .ifPresent(message -> sink.add(
-                        "bank_circuit_open",
-                        stopSeverity,
-                        SUBJECT,
-                        message,
-                        "Ask the bank about the error. Sending resumes by itself."));
+                .ifPresent(
+                        message -> sink.add(
+                                "bank_circuit_open",
+                                stopSeverity,
+                                SUBJECT,
+                                message,
+                                sender.getBreaker().isFailing()
+                                        ? "Ask the bank about the error. Sending resumes by itself."
+                                        : "Ask the bank about the error. Sending resumes by itself once its cause, such as a lack of funds, ends. If the error is in the payouts, they stay pending: pause the outbox for the lag bound, cancel them, and resume."));
         if (limiter.getThrottledDurationMs() >= REPORT_DELAY_MS) {
             sink.add(
                     "bank_throttling",

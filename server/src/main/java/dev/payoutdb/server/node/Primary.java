@@ -469,6 +469,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .addAllOwedTotals(state.getOwedTotals())
                 .setOutboxPaused(header.getOutboxPaused())
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
+                .setAwaitsFirstRead(state.getLedgers().awaitsFirstRead())
                 .setDelayedPayoutCount(outbox.countDelayedPayouts())
                 .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
                 .setPauseAgeMs(context.stateMachine().getPauseAgeMs());

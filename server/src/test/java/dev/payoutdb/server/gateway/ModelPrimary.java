@@ -116,7 +116,7 @@ final class ModelPrimary {
         }
         Isolation previous = isolations.getOrDefault(keys.getFirst(), Isolation.getDefaultInstance());
         Isolation next = rejections
-                .recordRejection(keys.size(), status.getRefusal(), previous)
+                .recordRejection(1, keys.size(), status.getRefusal(), previous)
                 .getIsolation();
         keys.forEach(key ->
                 isolations.put(key, next.toBuilder().setFirstReturnPosition(1).build()));

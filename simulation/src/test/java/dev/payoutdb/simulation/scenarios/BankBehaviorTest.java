@@ -14,6 +14,7 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bank that refuses, rewrites and returns payouts. */
 class BankBehaviorTest extends Scenario {
@@ -120,6 +121,72 @@ class BankBehaviorTest extends Scenario {
                 .allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
         bank.clearFaults();
         awaitReceipts(keys);
+    }
+
+    @Test
+    void keepsABacklogPendingWhileTheBankRejectsEveryRequestAfterAFalseRefusal() {
+        start(2, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 120_000));
+        cluster.runFor(3_000);
+        bank.setFaults(BankFaults.createRefusals(0, 0, 1));
+        writePayout();
+        runUntil(
+                "the false refusal is detected",
+                () -> firstPrimary.listConditionCodes().contains("bank_processed_refused_request"));
+        bank.setFaults(BankFaults.NONE);
+        List<PayoutRequest> requests =
+                Stream.generate(this::createRequest).limit(200).toList();
+        for (PayoutRequest request : requests) {
+            bank.rejectPayout(request.getIdempotencyKey());
+            write(createSession(), request);
+        }
+        cluster.runFor(5_000);
+        bank.acceptAllPayouts();
+        cluster.runFor(30_000);
+
+        assertThat(requests.stream().map(PayoutRequest::getIdempotencyKey))
+                .filteredOn(key -> bank.findReceipt(key) == null)
+                .hasSizeBetween(1, 50);
+    }
+
+    @Test
+    void keepsPayoutsPendingIfFundsEndWhileTheyAreSentSingly() {
+        start(2, new ClusterConfig().setBankLimits(100, 2));
+        List<String> keys = writeBacklog(12);
+        keys.forEach(bank::rejectPayout);
+        runUntil("the bank rejects a request", () -> countPath("bank.rejected") > 0);
+        bank.acceptAllPayouts();
+        runUntil("the bank accepts 4 payouts", () -> bank.getReceipts().size() >= 4);
+        keys.forEach(bank::rejectPayout);
+        cluster.runFor(180_000);
+        assertThat(bank.getReceipts()).hasSizeLessThan(10);
+
+        bank.acceptAllPayouts();
+
+        awaitReceipts(keys);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The replies equal those after the funds have ended", withExceptions = AssertionError.class)
+    void leavesManyRejectedPayoutsOfAnIdleClusterToAnOperator() {
+        start(2);
+        List<String> rejectedKeys = writeBacklog(200).subList(50, 150);
+        rejectedKeys.forEach(bank::rejectPayout);
+        cluster.runFor(120_000);
+
+        try {
+            assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
+        } finally {
+            bank.acceptAllPayouts();
+            cluster.runFor(60_000);
+        }
+    }
+
+    private List<String> writeBacklog(int payoutCount) {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(payoutCount);
+        setBankConnected(true);
+        return keys;
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first read of a bank's log includes all that another system paid before. The bank fails a test at a second arrival. */
 class FirstReadTest extends Scenario {
@@ -77,6 +78,19 @@ class FirstReadTest extends Scenario {
         }
 
         assertPaidOnceAfterTheLag(write(createSession(), request));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The bank may still hide a payment of the key", withExceptions = AssertionError.class)
+    void cancelsAPayoutDuringTheFirstLagBound() {
+        createCluster(SEED, createConfig().set(Setting.ASSUME_UNUSED_BANK, 0));
+        awaitPromotionAfter(cluster::healAll);
+        String key = writePayout();
+
+        operator.cancelPayout(0, key);
+        cluster.runFor(2 * LAG_MS);
+
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.CANCELLED);
     }
 
     @Test

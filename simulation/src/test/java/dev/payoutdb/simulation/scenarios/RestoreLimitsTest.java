@@ -298,7 +298,14 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    void paysAFalseRefusalOnceAfterARestoreHasLostAnEarlierOne() {
+    @ExpectedToFail(value = "Only the lost log and the gateways' memory had it", withExceptions = AssertionError.class)
+    void remembersAFalseRefusalThatFollowedTheBackup() {
+        runSetUp(this::restoreBackupFromBeforeAFalseRefusal);
+
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("bank_processed_refused_request");
+    }
+
+    private void restoreBackupFromBeforeAFalseRefusal() {
         // The bank's log is not read again, so that only a lookup reveals a false refusal.
         start(
                 SEED,
@@ -314,7 +321,10 @@ class RestoreLimitsTest extends ForcedScenario {
         cluster.getMachines(ProcessKind.GATEWAY).forEach(Machine::destroy);
         restoreBackup(backup);
         cluster.runFor(OBSERVATION_MS);
+    }
 
+    @Test
+    void paysAFalseRefusalOnceAfterARestoreHasLostAnEarlierOne() {
         bank.refuseAndHoldNextRequest(new SubmitResult.Throttled(0), 9_000);
         String key = writePayout();
         runUntil("the bank refuses a request", () -> countPath("bank.held-refusal") > 0);

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the gateway's HTTP adapter against the simulated provider, over real sockets. */
 class HttpBankProviderTest extends AdapterFixture {
@@ -224,6 +225,60 @@ class HttpBankProviderTest extends AdapterFixture {
         } finally {
             site.stop(0);
         }
+    }
+
+    @ParameterizedTest(name = "status={0}")
+    @ValueSource(ints = {200, 404})
+    void staysUnreadyWhenTheServerThatReplacedTheBankThrottles(int status) throws Exception {
+        AtomicInteger replacementStatus = new AtomicInteger();
+        HttpServer site = startReplaceableBank(replacementStatus);
+        try {
+            replaceAdapter(site.getAddress().getPort());
+            await().until(adapter::isReady);
+            replacementStatus.set(status);
+            submitPayouts(createBodies(1), 10_000);
+            await().until(() -> adapter.getUnreadyReason().contains("GET /v1/receipts"));
+            replacementStatus.set(429);
+
+            await().until(() -> adapter.isReady() || adapter.getUnreadyReason().contains("429"));
+            assertThat(adapter.isReady()).isFalse();
+        } finally {
+            site.stop(0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like a bank that throttles", withExceptions = AssertionError.class)
+    void isNotReadyOnceAServerThatOnlyThrottlesHasReplacedTheBank() throws Exception {
+        AtomicInteger replacementStatus = new AtomicInteger();
+        HttpServer site = startReplaceableBank(replacementStatus);
+        try {
+            replaceAdapter(site.getAddress().getPort());
+            await().until(adapter::isReady);
+            // The outage causes probes.
+            replacementStatus.set(503);
+            submitPayouts(createBodies(1), 10_000);
+            await().until(() -> adapter.getUnreadyReason().contains("GET /v1/limits"));
+            replacementStatus.set(429);
+
+            await().until(() -> adapter.isReady() || adapter.getUnreadyReason().contains("429"));
+            assertThat(adapter.isReady()).isFalse();
+        } finally {
+            site.stop(0);
+        }
+    }
+
+    /** Starts a server that answers as a bank while {@code replacementStatus} is 0. */
+    private HttpServer startReplaceableBank(AtomicInteger replacementStatus) throws IOException {
+        return startServer(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            int status = replacementStatus.get();
+            if (status == 0) {
+                sendText(exchange, 200, "{\"data\": [], \"receipts\": []}");
+            } else {
+                sendText(exchange, status, "<html>Portal</html>");
+            }
+        });
     }
 
     @Test

@@ -69,6 +69,7 @@ final class ProviderProbe {
 
     private int lookupIndex;
     private boolean probing;
+    /** Whether a probe has passed, and none has found another server since. */
     private boolean hasPassed;
     /** A throttled probe resumes at the throttled request, because a rate limit may never admit all three in succession. */
     private Step firstStep = Step.LIMITS;
@@ -165,6 +166,7 @@ final class ProviderProbe {
             }
         }
         if (status != STATUS_OK && !lacksEndpoint) {
+            hasPassed &= !MISSING_ENDPOINT_STATUSES.contains(status);
             // A failed read does not stop a gateway whose submissions may work.
             return step != Step.LIMITS && failure.isEmpty() && !MISSING_ENDPOINT_STATUSES.contains(status)
                     ? Future.succeededFuture("")
@@ -204,7 +206,8 @@ final class ProviderProbe {
         return runStep(Step.LOOKUP);
     }
 
-    private static Future<String> describeMissingList(Step step) {
+    private Future<String> describeMissingList(Step step) {
+        hasPassed = false;
         return Future.succeededFuture(step.requestLine + " got no list of receipts. Check provider.url.");
     }
 

@@ -185,7 +185,7 @@ final class RefusalVerifier {
 
     void appendRefusal(long position, OutboxBatch batch, Refusal reported) {
         appendedPositions.add(position);
-        Refusal refusal = reported.getConcernsContent() ? recordRejection(batch, reported) : reported;
+        Refusal refusal = reported.getConcernsContent() ? recordRejection(position, batch, reported) : reported;
         BatchOutcome.Builder outcome = BatchOutcome.newBuilder().setBatchPosition(position);
         if (refusal.getIsolation().getSoleRejectionCount() >= RejectionPolicy.MAX_SOLE_REJECTIONS) {
             LOG.error(
@@ -198,13 +198,13 @@ final class RefusalVerifier {
         }
     }
 
-    private Refusal recordRejection(OutboxBatch batch, Refusal refusal) {
+    private Refusal recordRejection(long position, OutboxBatch batch, Refusal refusal) {
         StoredPayoutOrBuilder first = state.getPayoutView(batch.getIdempotencyKeys(0));
-        if (!first.hasIsolation()) {
+        if (!first.hasIsolation() && areRefusalsTrusted()) {
             // Otherwise a rejected pay run would pass a reduced limit one payout at a time.
             sizeLimit.recordRequest(true);
         }
-        return rejections.recordRejection(batch.getIdempotencyKeysCount(), refusal, first.getIsolation());
+        return rejections.recordRejection(position, batch.getIdempotencyKeysCount(), refusal, first.getIsolation());
     }
 
     /**

@@ -16,7 +16,7 @@ public final class RejectionPolicy {
 
     private static final long MIN_SOLE_RETRY_DELAY_MS = 1_000;
 
-    /** This many different rejected requests are an outage for a payout since whose first return to the outbox nothing was accepted. */
+    /** This many different rejected requests are an outage for a payout since whose first return and first sole request nothing was accepted. */
     private static final int MIN_OUTAGE_REQUESTS = 3;
 
     /** This many are an outage for every payout. */
@@ -55,12 +55,14 @@ public final class RejectionPolicy {
      *
      * @param previous the isolation of the first member
      */
-    public Refusal recordRejection(int payoutCount, Refusal refusal, Isolation previous) {
+    public Refusal recordRejection(long batchPosition, int payoutCount, Refusal refusal, Isolation previous) {
         acceptedBatchCount = 0;
         recoveredBatchSize = 1;
         isRateLimited = refusal.getRejectedRequestCount() >= MAX_UNLIMITED_REQUESTS;
-        boolean wereOthersAccepted =
-                previous.getFirstReturnPosition() > 0 && lastAcceptedBatchPosition > previous.getFirstReturnPosition();
+        // An acceptance before the first sole request may have used the last funds.
+        long firstSolePosition = payoutCount == 1 ? previous.getFirstSoleBatchPosition() : 0;
+        boolean wereOthersAccepted = previous.getFirstReturnPosition() > 0
+                && lastAcceptedBatchPosition > Math.max(previous.getFirstReturnPosition(), firstSolePosition);
         boolean isOutage =
                 refusal.getRejectedRequestCount() >= (wereOthersAccepted ? MAX_OUTAGE_REQUESTS : MIN_OUTAGE_REQUESTS);
         boolean isSole = payoutCount == 1 && !refusal.getSharesRequest();
@@ -71,6 +73,7 @@ public final class RejectionPolicy {
                 .setIsolation(Isolation.newBuilder()
                         .setMaxBatchSize(refusal.getSharesRequest() ? payoutCount : computeSplitSize(payoutCount))
                         .setSoleRejectionCount(earlierCount + (isSole && !isOutage ? 1 : 0))
+                        .setFirstSoleBatchPosition(isSole && firstSolePosition == 0 ? batchPosition : firstSolePosition)
                         .setDuringOutage(isOutage))
                 .build();
     }

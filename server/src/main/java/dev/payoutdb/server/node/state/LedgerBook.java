@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -119,6 +120,14 @@ public final class LedgerBook {
     public boolean isHistoryComplete() {
         return openLedgers.isEmpty()
                 || (areAllClaimsRebuilt() && findPossibleRestore().isEmpty());
+    }
+
+    /** Returns whether every open ledger is that of a new shard that has yet to read the provider's log. */
+    public boolean awaitsFirstRead() {
+        return !openLedgers.isEmpty()
+                && openLedgers.stream()
+                        .allMatch(ledger -> ledger.hasOpenAssumption()
+                                && ledger.getStart().getAssumption() == SealAssumption.NEW_HISTORY);
     }
 
     /** Returns the oldest ledger whose seal may have had witnesses with old disks, until the receipt log has agreed. */

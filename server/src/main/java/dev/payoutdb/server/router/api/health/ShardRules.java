@@ -84,7 +84,13 @@ final class ShardRules {
             }
             PrimaryStatus status = shard.getPrimaryStatus();
             checkPlacement(shard, status.getPlacement());
-            if (status.getState() == NodeStatus.ShardState.AWAITING_SIGN_OFF) {
+            if (status.getState() == NodeStatus.ShardState.AWAITING_SIGN_OFF && status.getAwaitsFirstRead()) {
+                addProblem(
+                        shard,
+                        "receipt_log_unread",
+                        "Payments and cancellations wait until the new shard has read the bank's log.",
+                        "Wait. To cancel a payout before it is sent, pause the outbox now.");
+            } else if (status.getState() == NodeStatus.ShardState.AWAITING_SIGN_OFF) {
                 addProblem(
                         shard,
                         "awaiting_sign_off",

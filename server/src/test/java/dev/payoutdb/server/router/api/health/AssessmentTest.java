@@ -106,6 +106,13 @@ class AssessmentTest {
     }
 
     @Test
+    void requestsNoSignOffDuringTheFirstRead() {
+        primary.setState(NodeStatus.ShardState.AWAITING_SIGN_OFF).setAwaitsFirstRead(true);
+
+        assertThat(listConditions()).containsExactly("CRITICAL receipt_log_unread Shard 0");
+    }
+
+    @Test
     void isCriticalWhileAServingPrimaryRefusesWrites() {
         primary.getWriteRefusalBuilder().setCode("witnesses_full");
 
