@@ -140,6 +140,26 @@ and the earlier audit rejected the nodes' correct answer. The audit takes that p
 Seed 13800159 failed this check, although the ledger was right. A node had copied records from a witness, lost its disk, and then received them in another node's snapshot.
 The check still counted them as known only from a witness. It now forgets them when the node installs a snapshot that another node has sent.
 
+## Review of the changes to refusals, probes and the first read
+
+A model that had written none of them read the test changes of `3cbe7b00` to `1902acae`, without running them. No check against double payment was weakened.
+
+| Test or check | Verdict |
+|---|---|
+| `remembersAFalseRefusalThatFollowedTheBackup` was replaced | **Weaker:** the replacement checks another property. The expected failure and its README row are restored. |
+| The README row about a server that replaces the bank was removed | Only the answer 200 was fixed. A 429 after it is [fixed too](bugs/probe-passes-429-of-a-wrong-server.md), and the rest has a row and a test. |
+| Simulated and local clusters set `assume_unused_bank=1` | **Weaker, and not changed.** Only `FirstReadTest` has the default, which hid a [bug](bugs/first-read-refuses-cancellations.md). |
+| `resendsOnceALaterRequestIsVisible`, `paysTheValidPayoutsOfARejectedRequestOnAnIdleCluster` | Changed behavior: there is no early resend. The second one's limit grew from 30 or 330 s to about 660 s. |
+| `isolatesARejectedPayoutThatReturnsAfterTheLagBound` | Its limit of 1,500 s became 330 s in one case, and 1,530 s in the other. |
+| `doesNotResendARefusedRequestWhileLookupsFail`, `verifiesNoThrottledRequestByALaterPayout` | As strict. The first does not assert `PAID`, and the second passes if only one payout waits. |
+| `FirstReadTest`, `ProviderJsonTest`, five former expected failures, `ReadChecker.clearIsolation`, `mutations.toml` | As strict, or stricter. |
+
+These gaps remain:
+
+- No mutant covers `RejectionPolicy`, `IsolationQueue` or `assume_unused_bank`.
+- `ModelPrimary` has its own batching, so the gateway's tests of isolation partly test that model.
+- `uncertain-without-cause` excuses five sole rejections in an [outage](bugs/funds-end-during-isolation.md), and any refusals [after a false one](bugs/untrusted-rejections-make-backlog-uncertain.md).
+
 ## The console test counted rows during a page change
 
 `console.test.js` once counted 0 uncertain payouts instead of 5. After the click it waited for any table row, and the previous page has rows until the browser's `hashchange` event.
