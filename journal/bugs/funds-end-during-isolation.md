@@ -12,5 +12,6 @@
 but then three bad payouts of an idle cluster would never become `uncertain`. It was not tried.
 
 **Cost.** Three or more bad payouts after the last valid one [stay pending](many-bad-payouts-look-like-an-outage.md) until the shard's next acceptance.
+On a real cluster, 8 of 20 adjacent bad ones did. We prefer that, because a pending payout is paid by itself once the cause ends, and an uncertain one needs a reissue.
 
 **Test.** `BankBehaviorTest.keepsPayoutsPendingIfFundsEndWhileTheyAreSentSingly`.

@@ -6,7 +6,7 @@
 
 **Cause.** A rejection of the content counted as a success for the shard's `BatchSizeLimit`, because it leaves nothing uncertain. That is false while refusals are untrusted.
 
-**Fix.** It counts as a success only while they are trusted.
+**Fix.** It counts as a success only while they are trusted. The same run then left 223 `uncertain`.
 
 **Cost.** Until `refusal_trust_version` is raised, a rejected pay run passes each shard at one payout a second.
 

@@ -325,6 +325,8 @@ class RestoreLimitsTest extends ForcedScenario {
 
     @Test
     void paysAFalseRefusalOnceAfterARestoreHasLostAnEarlierOne() {
+        restoreBackupFromBeforeAFalseRefusal();
+
         bank.refuseAndHoldNextRequest(new SubmitResult.Throttled(0), 9_000);
         String key = writePayout();
         runUntil("the bank refuses a request", () -> countPath("bank.held-refusal") > 0);
