@@ -250,6 +250,42 @@ class RouterRequestTest extends Scenario {
     }
 
     @SeededTest
+    void leavesTheKeyUnclaimedForAPaidOriginalBehindAValidReplacement(long seed) {
+        start(seed);
+        PayoutRequest paid = createRequest();
+        String accountId = paid.getAccountId();
+        write(createSession(), paid);
+        awaitState(paid.getIdempotencyKey(), PayoutState.PAID);
+        setBankConnected(false);
+        cluster.runFor(60_000);
+        PayoutRequest original =
+                createRequest().toBuilder().setAccountId(accountId).build();
+        operator.cancelPayout(0, write(createSession(), original));
+        awaitState(original.getIdempotencyKey(), PayoutState.CANCELLED);
+        setBankConnected(true);
+        PayoutRequest corrected = createRequest();
+        List<PayoutRequest> batch = List.of(
+                createRequest().toBuilder()
+                        .setAccountId(accountId)
+                        .setReplaces(original.getIdempotencyKey())
+                        .build(),
+                corrected.toBuilder()
+                        .setAccountId(accountId)
+                        .setReplaces(paid.getIdempotencyKey())
+                        .build());
+
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(batch, onResults));
+
+        assertThat(results.getFirst()).isInstanceOf(Result.Success.class);
+        assertError(results.get(1), ErrorCode.INVALID_REQUEST);
+        assertThat(tryWrite(
+                        createSession(),
+                        corrected.toBuilder().setAccountId("other-account").build()))
+                .isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
     void reportsAConflictForAnInvalidReplacementUnderAUsedKey(long seed) {
         start(seed, new ClusterConfig().setShardCount(2));
         PayoutRequest stored = createRequest();

@@ -8,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PaymentHash;
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.ClaimFence;
@@ -230,10 +231,14 @@ public final class WriteHandler {
         return () -> acknowledgePayout(key, position);
     }
 
-    /** Returns false only for a new {@code replacement} whose account will lack the original after the writes of {@code keys} too. */
+    /** Returns false only for a new {@code replacement} whose account will lack a replaceable original after the writes of {@code keys} too. */
     private boolean mayDependOnWrites(PayoutRequest replacement, Set<String> keys) {
+        StoredPayout original = appender.findOriginal(replacement);
+        // A withheld key has the weakest conditions, so its refusal holds for any key.
         return keys.contains(replacement.getReplaces())
-                || appender.findOriginal(replacement) != null
+                || (original != null
+                        && PayoutOutcomes.findWithheldReplacementRefusal(original)
+                                .isEmpty())
                 || state.findPayoutView(replacement.getIdempotencyKey()) != null;
     }
 
