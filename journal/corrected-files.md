@@ -14,7 +14,7 @@ The operator states the fact with `--corrects` or `--close-run`, and every shard
 A closure only ever ends the question, so its loss makes `pay` ask again. It is written after the last row has committed, so that the rerun of an interrupted file is still checked. It names the correction's run, which
 keeps the check on for later files of that run, and reopens the first run if the correction is cancelled.
 
-A cancellation also lists each payout of the run in its account's row. The check gets those keys with the lookup that it already makes, so it needs no search through long histories.
+A cancellation also lists each payout of the run in its account's row. The check gets those keys with the lookup that it already makes, so it searches a long history only if that list is [full](bugs/too-late-wage-evicted-from-account.md).
 
 | Option | Why not |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** While a run is open, an account's rows match its too-late wages at any amount if they outnumber its stopped wages.
 
-**Cost.** The first file after a cancelled bonus is refused until the operator answers. If all of an account's amounts have changed, each of its rows is named, and the operator must choose. Rows are counted within one batch of 1,000.
+**Cost.** The first file after a cancelled bonus is refused until the operator answers. If all of an account's amounts have changed, each of its rows is named, and the operator must choose. The first version counted within a batch of 1,000, and missed an account whose rows were further apart. A running count would have refused the later row, even if that was the stopped wage. So the whole file is counted first, with 8 bytes of heap for each row.
 
-**Test.** `CorrectedFileIT.recordsWhetherFileCorrectsRun`.
+**Test.** `CorrectedFileIT`: `recordsWhetherFileCorrectsRun` and `checkChangedAmountInEarlierBatch`.

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +65,108 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkUndeclaredFileWithChangedAmounts,
                 this::checkChangedAmountsOfAStoppedAndATooLateWage,
                 this::checkUncancelledRunId);
+    }
+
+    @Test
+    void refusesTooLateRowsOfAmbiguousCorrections() {
+        startCluster(createOptions().setShardCount(2), "east");
+        assertAll(
+                this::checkEqualStoppedWagesOfTwoRuns,
+                this::checkCorrectionWithRepeatedWagesAllowed,
+                this::checkEvictedCancelledRunKey,
+                this::checkCancelledFirstFileOfCorrection,
+                this::checkRespelledAccountId,
+                this::checkChangedAmountInEarlierBatch);
+    }
+
+    @Test
+    void refusesTooLateRowWhileReplicationLags() throws IOException {
+        startCluster(createOptions(), "west");
+        runCommand(0, "pay", writePayroll("wrong-a,a,9.50\n"), "--pay-run=january", "--wait");
+        submitExpenses("a");
+        awaitSettlement("a");
+        client.openSession().submitPayout(createRequest("b", "after-receipts", 100, null));
+        awaitShard(shard ->
+                Long.valueOf(122).equals(shard.payoutCount()) && Long.valueOf(0).equals(shard.payoutsAtRisk()));
+        cluster.stallReplication(ReplicationScope.ALL);
+        runCommand(4, "pay-run", "cancel", "january", "--reason=test", "--yes");
+
+        assertThat(client.openSession()
+                        .withMaxStaleness(Duration.ZERO)
+                        .lookUpAccountKeys(List.of("a"), 1)
+                        .getFirst()
+                        .cancelledRunKeys())
+                .containsExactly("wrong-a");
+        assertRefusal("fixed-a,a,9.50\n", "wrong-a", "--corrects=january");
+    }
+
+    private void checkEqualStoppedWagesOfTwoRuns() throws IOException {
+        for (String runId : List.of("january", "february", "march")) {
+            runCommand(0, "pay", writePayroll(runId + "-a1,a1,9.50\n"), "--pay-run=" + runId, "--wait");
+        }
+        for (String runId : List.of("january", "february", "march")) {
+            runCommand(4, "pay-run", "cancel", runId, "--reason=test", "--yes");
+            client.openSession()
+                    .submitPayout(createRequest("a2", runId + "-a2", 950, null).withPayRunId(runId));
+        }
+        runCommand(0, "pay", writePayroll("fixed-a2,a2,9.50\n"), "--pay-run=fixed-a", "--corrects=january");
+        runCommand(0, "pay", writePayroll("other-a2,a2,9.50\n"), "--pay-run=other-a");
+        assertRefusal("fixed-a1,a1,9.50\n", "february-a1", "--close-run=march");
+        assertRefusal("fixed-a1,a1,9.50\n", "march-a1", "--close-run=february");
+    }
+
+    private void checkCorrectionWithRepeatedWagesAllowed() throws IOException {
+        runCommand(0, "pay", writePayroll("wrong-b1,b1,9.50\n"), "--pay-run=b", "--wait");
+        cancelRun("later-b", "later-b1,b1,9.50\nlater-b2,b2,9.50\n", "");
+        runCommand(4, "pay-run", "cancel", "b", "--reason=test", "--yes");
+        assertRefusal("fixed-b1,b1,9.50\n", "wrong-b1", "--corrects=b");
+        assertRefusal("fixed-b1,b1,9.50\n", "wrong-b1", "--corrects=b", "--allow-repeated-wages");
+        runCommand(0, "pay", writePayroll("fixed-b2,b2,9.50\n"), "--corrects=b", "--allow-repeated-wages");
+    }
+
+    private void checkEvictedCancelledRunKey() throws IOException {
+        String stoppedRows = IntStream.range(10, 40)
+                .mapToObj("wrong-c%1$d,c,1.%1$d\n"::formatted)
+                .collect(Collectors.joining());
+        cancelRun("c", "wrong-c,c,9.50\n", stoppedRows);
+        String rows = stoppedRows.replace("wrong", "fixed");
+        String allRows = "fixed-c,c,9.50\n" + createBatch("other-c%1$d,c%1$d,9.50\n") + rows;
+        assertRefusal(allRows, "wrong-c");
+        assertRefusal(allRows, "wrong-c", "--corrects=c");
+        runCommand(0, "pay", writePayroll(rows), "--corrects=c");
+        runCommand(0, "pay", writePayroll("next-c,c,9.50\n"));
+    }
+
+    private void checkCancelledFirstFileOfCorrection() throws IOException {
+        cancelRun("d", "wrong-d1,d1,9.50\n", "wrong-d2,d2,9.50\nwrong-d3,d3,9.50\nwrong-d4,d4,9.50\n");
+        runCommand(0, "pay", writePayroll("first-d2,d2,9.75\n"), "--pay-run=first-d", "--corrects=d", "--wait");
+        runCommand(0, "pay", writePayroll("second-d3,d3,9.75\n"), "--pay-run=second-d", "--corrects=d");
+        runCommand(4, "pay-run", "cancel", "first-d", "--reason=test", "--yes");
+        assertRefusal("final-d1,d1,9.50\n", "wrong-d1");
+        assertRefusal("final-d2,d2,9.80\n", "first-d2", "--corrects=d");
+        String path = writePayroll("final-d4,d4,9.75\n");
+        assertThat(runCommand(0, "pay", path, "--pay-run=final-d", "--corrects=d")
+                        .errorOutput())
+                .contains("repeat the command with --corrects first-d");
+        runCommand(0, "pay", path, "--pay-run=final-d", "--corrects=first-d");
+        runCommand(0, "pay", writePayroll("next-d1,d1,9.50\nnext-d2,d2,9.75\n"));
+    }
+
+    private void checkRespelledAccountId() throws IOException {
+        cancelRun("f", "wrong-salary-f,00417,9.50\n", "wrong-bonus-f,00418,9.50\n");
+        String rows = "fixed-salary-f,417,9.50\nfixed-bonus-f,418,9.75\n";
+        assertRefusal(rows, "wrong-salary-f");
+        assertRefusal(rows, "wrong-salary-f", "--corrects=f");
+        runCommand(0, "pay", writePayroll("fixed-bonus-f,418,9.75\n"), "--corrects=f");
+        runCommand(0, "pay", writePayroll("next-f,417,9.50\n"));
+    }
+
+    private void checkChangedAmountInEarlierBatch() throws IOException {
+        cancelRun("g", "wrong-salary-g,g,9.50\n", "wrong-bonus-g,g,1.00\n");
+        assertRefusal(
+                "fixed-salary-g,g,9.75\n" + createBatch("fixed-g%1$d,g%1$d,9.50\n") + "fixed-bonus-g,g,1.00\n",
+                "wrong-salary-g",
+                "--corrects=g");
     }
 
     private void checkUndeclaredFileWithChangedAmounts() throws IOException {

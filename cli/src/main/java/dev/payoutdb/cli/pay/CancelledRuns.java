@@ -24,8 +24,8 @@ import dev.payoutdb.client.model.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,6 +55,11 @@ final class CancelledRuns {
 
     private static final String SHARD_UNAVAILABLE_CODE = "shard_unavailable";
 
+    /** An account keeps this many keys of cancelled runs, so a list of this length may be incomplete. */
+    private static final int MAX_CANCELLED_RUN_KEYS = 16;
+
+    private static final int NO_SHARD = -1;
+
     private final PayrollOptions options;
     private final Map<String, Optional<PayRun>> summariesByRunId = new ConcurrentHashMap<>();
 
@@ -66,16 +72,36 @@ final class CancelledRuns {
     /** The sorted hashes of the file's keys, which take 8 bytes for each row. */
     private volatile long[] fileKeyHashes = new long[0];
 
+    /** The sorted hashes of the account ID of each row. */
+    private volatile long[] fileAccountHashes = new long[0];
+
+    /** The accounts whose whole history was read, and has only runs of {@link Relation#UNRELATED}. */
+    private final Set<String> unrelatedAccountIds = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean hasRelatedRun;
+
     CancelledRuns(PayrollOptions options) {
         this.options = options;
     }
 
-    /** Sets the file's {@code keyCount} keys, which identify the payouts of its earlier attempts. Call it before the first check. */
-    void setFileKeys(Iterator<String> keys, int keyCount) {
-        long[] hashes = new long[keyCount];
-        Arrays.setAll(hashes, _ -> hashKey(keys.next()));
-        Arrays.sort(hashes);
-        fileKeyHashes = hashes;
+    /** Indexes the keys and accounts of the file's {@code rowCount} rows. Call it before the first check. */
+    void indexRows(Iterator<PayrollRow> rows, int rowCount) {
+        long[] keyHashes = new long[rowCount];
+        long[] accountHashes = new long[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            PayoutRequest request = rows.next().request();
+            keyHashes[index] = hashKey(request.idempotencyKey());
+            accountHashes[index] = hashKey(request.accountId());
+        }
+        Arrays.sort(keyHashes);
+        Arrays.sort(accountHashes);
+        fileKeyHashes = keyHashes;
+        fileAccountHashes = accountHashes;
+    }
+
+    /** Returns whether the file names a run that it corrects, or a checked account has a payout of an open one. */
+    boolean mayCorrectRun() {
+        return hasRelatedRun || !options.correctedRunIds.isEmpty();
     }
 
     private static long hashKey(String key) {
@@ -96,7 +122,7 @@ final class CancelledRuns {
                                 ExitCodes.INVALID_INPUT,
                                 "No cancelled pay run has the ID %s. Check the ID, or cancel that run first. Nothing was sent."
                                         .formatted(runId)));
-                if (run.mayOmitPayouts() && options.correctedRunIds.contains(runId) && !options.allowsRepeatedWages) {
+                if (run.mayOmitPayouts() && options.correctedRunIds.contains(runId)) {
                     throw new CommandException(
                             ExitCodes.INVALID_INPUT,
                             "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing."
@@ -106,15 +132,18 @@ final class CancelledRuns {
         }
     }
 
-    /** Adds an error for each of the new rows that may repeat a wage of a cancelled run, or whose check lacks an answer. */
+    /**
+     * Adds an error for each of the new rows that may repeat a wage of a cancelled run, or whose check lacks an answer.
+     *
+     * @param rowsByAccount the rows to compare with each account, whose ID they may spell differently
+     */
     void checkRows(
             PayoutdbClient client,
-            Collection<List<PayrollRow>> rowsByAccount,
+            Map<String, List<PayrollRow>> rowsByAccount,
             Map<String, AccountKeys> keysByAccount,
             Map<Long, Problem> errors) {
         Map<String, List<String>> comparedKeys = new HashMap<>();
-        for (List<PayrollRow> rows : rowsByAccount) {
-            String accountId = rows.getFirst().request().accountId();
+        rowsByAccount.forEach((accountId, rows) -> {
             AccountKeys keys = requireNonNull(keysByAccount.get(accountId));
             // The newest payouts cover a run that release 0.4.0 cancelled, or whose cancellation has not finished on
             // this shard.
@@ -125,7 +154,7 @@ final class CancelledRuns {
                     Stream.concat(newestKeys, keys.cancelledRunKeys().stream())
                             .distinct()
                             .toList());
-        }
+        });
         try {
             Map<String, List<Payout>> histories = readPayouts(client, comparedKeys);
             Set<Integer> answeringShards = histories.values().stream()
@@ -137,37 +166,55 @@ final class CancelledRuns {
                     .values()
                     .removeIf(summary -> summary.isPresent()
                             && !Collections.disjoint(summary.get().unavailableShards(), answeringShards));
-            for (List<PayrollRow> rows : rowsByAccount) {
-                String accountId = rows.getFirst().request().accountId();
+            rowsByAccount.forEach((accountId, candidateRows) -> {
+                List<Payout> history = requireNonNull(histories.get(accountId));
+                List<PayrollRow> rows = selectRowsOfWorker(candidateRows, history, keysByAccount);
+                if (rows.isEmpty()) {
+                    return;
+                }
                 try {
-                    checkAccount(
-                            client,
-                            rows,
-                            requireNonNull(histories.get(accountId)),
-                            requireNonNull(keysByAccount.get(accountId)).cancelledRunKeys(),
-                            errors);
+                    List<String> cancelledRunKeys =
+                            requireNonNull(keysByAccount.get(accountId)).cancelledRunKeys();
+                    if (cancelledRunKeys.size() < MAX_CANCELLED_RUN_KEYS) {
+                        checkAccount(
+                                client,
+                                rows,
+                                history,
+                                payout -> cancelledRunKeys.contains(payout.idempotencyKey()),
+                                errors);
+                    } else if (!unrelatedAccountIds.contains(accountId)
+                            && !checkAccount(client, rows, readWholeHistory(client, accountId), _ -> true, errors)) {
+                        unrelatedAccountIds.add(accountId);
+                    }
                 } catch (PayoutdbException error) {
                     if (!error.getProblem().code().equals(SHARD_UNAVAILABLE_CODE)) {
                         throw error;
                     }
                     rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
                 }
-            }
+            });
         } catch (PayoutdbException error) {
-            Iterables.concat(rowsByAccount).forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+            Iterables.concat(rowsByAccount.values())
+                    .forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
         }
     }
 
-    private void checkAccount(
+    private static List<Payout> readWholeHistory(PayoutdbClient client, String accountId) {
+        return client.openSession().withMaxStaleness(Duration.ZERO).listAccountPayouts(accountId).stream()
+                .toList();
+    }
+
+    /** Returns whether {@code history} has a run that the file may correct. */
+    private boolean checkAccount(
             PayoutdbClient client,
             List<PayrollRow> rows,
             List<Payout> history,
-            List<String> cancelledRunKeys,
+            Predicate<Payout> mayBeInCancelledRun,
             Map<Long, Problem> errors) {
         List<PayoutRequest> requests = rows.stream().map(PayrollRow::request).toList();
         List<PayoutChain> chains = PayoutChain.groupPayouts(history);
         List<String> runIds = chains.stream()
-                .filter(chain -> chain.hasPayout(payout -> cancelledRunKeys.contains(payout.idempotencyKey())
+                .filter(chain -> chain.hasPayout(payout -> mayBeInCancelledRun.test(payout)
                         || options.correctedRunIds.contains(payout.payRunId())
                         || requests.stream().anyMatch(request -> hasEqualAmount(payout, request))))
                 .flatMap(chain -> chain.payouts().stream())
@@ -175,12 +222,15 @@ final class CancelledRuns {
                 .filter(runId -> !runId.equals(options.payRun))
                 .distinct()
                 .toList();
+        boolean isRelated = false;
         for (String runId : runIds) {
             Relation relation =
                     readRelation(client, runId, history.getFirst().commit().shard(), new HashSet<>());
-            if (relation == Relation.UNRELATED) {
+            if (relation == Relation.UNRELATED || (relation == Relation.UNKNOWN && options.allowsRepeatedWages)) {
                 continue;
             }
+            isRelated = true;
+            hasRelatedRun = true;
             List<PayoutChain> runChains = chains.stream()
                     .filter(chain -> chain.hasPayout(payout -> runId.equals(payout.payRunId())))
                     .map(chain -> chain.payouts().getLast().replacedBy() == null
@@ -191,7 +241,7 @@ final class CancelledRuns {
                 stoppedRunIds.add(runId);
             }
             // A correction may change the amounts. If the account has more rows than stopped wages, one was too late.
-            boolean matchesAnyAmount = rows.size()
+            boolean matchesAnyAmount = countNewWages(runId, requests, chains)
                     > runChains.stream().filter(CancelledRuns::isChainStopped).count();
             for (PayrollRow row : rows) {
                 List<PayoutChain> matchingChains = runChains.stream()
@@ -199,10 +249,60 @@ final class CancelledRuns {
                                 matchesAnyAmount || chain.hasPayout(payout -> hasEqualAmount(payout, row.request())))
                         .toList();
                 findTooLatePayout(runId, row.request(), requests, matchingChains, chains)
-                        .ifPresent(payout ->
-                                errors.putIfAbsent(row.rowNumber(), createRefusal(row, payout, runId, relation)));
+                        // A definite refusal takes precedence over a question about another run.
+                        .filter(_ -> relation == Relation.CORRECTED_BY_FILE || !errors.containsKey(row.rowNumber()))
+                        .ifPresent(payout -> errors.put(row.rowNumber(), createRefusal(row, payout, runId, relation)));
             }
         }
+        return isRelated;
+    }
+
+    /** Drops each row that spells the account ID of {@code history} differently, has payouts under its own spelling, and has another holder. */
+    private static List<PayrollRow> selectRowsOfWorker(
+            List<PayrollRow> rows, List<Payout> history, Map<String, AccountKeys> keysByAccount) {
+        return rows.stream()
+                .filter(row -> List.of()
+                                .equals(requireNonNull(
+                                                keysByAccount.get(row.request().accountId()))
+                                        .idempotencyKeys())
+                        || history.stream()
+                                .anyMatch(payout ->
+                                        payout.accountId().equals(row.request().accountId())
+                                                || EarlierPayments.hasSameHolder(row.request(), payout)))
+                .toList();
+    }
+
+    /** Counts the wages besides those of {@code runId} that the file and its run pay to the accounts of {@code requests}, in any batch or attempt. */
+    private long countNewWages(String runId, List<PayoutRequest> requests, List<PayoutChain> chains) {
+        long wageCount = requests.stream()
+                .map(PayoutRequest::accountId)
+                .distinct()
+                .mapToLong(this::countFileRows)
+                .sum();
+        for (PayoutChain chain : chains) {
+            // A row with a payout counts through its chain.
+            wageCount -= chain.payouts().stream().filter(this::hasFileKey).count();
+            if (chain.mayPayWorker()
+                    && chain.hasPayout(this::isInFile)
+                    && !chain.hasPayout(payout -> runId.equals(payout.payRunId()))) {
+                wageCount++;
+            }
+        }
+        return wageCount;
+    }
+
+    private int countFileRows(String accountId) {
+        long[] hashes = fileAccountHashes;
+        long hash = hashKey(accountId);
+        int startIndex = Arrays.binarySearch(hashes, hash);
+        int endIndex = startIndex + 1;
+        while (startIndex > 0 && hashes[startIndex - 1] == hash) {
+            startIndex--;
+        }
+        while (endIndex < hashes.length && hashes[endIndex] == hash) {
+            endIndex++;
+        }
+        return endIndex - startIndex;
     }
 
     /** Throws unless {@code shard}, which has the account, has answered for the run. Any other shard may be unavailable. */
@@ -229,17 +329,24 @@ final class CancelledRuns {
         if (run.cancellation() == null) {
             return Relation.UNRELATED;
         }
-        // The last closure decides. If its corrected file was cancelled in turn, the next correction is one of both
-        // runs.
-        Relation relation = Relation.UNKNOWN;
-        for (PayRun.Closure closure : visitedRunIds.add(runId) ? run.closures() : List.<PayRun.Closure>of()) {
-            relation = closure.correctedBy() == null
+        if (!visitedRunIds.add(runId)) {
+            return Relation.UNKNOWN;
+        }
+        // A cancelled file of the correction keeps the run open, until that file's run is closed or a closure names no
+        // run.
+        Relation relation = run.closures().isEmpty() ? Relation.UNKNOWN : Relation.UNRELATED;
+        for (PayRun.Closure closure : run.closures()) {
+            Relation closureRelation = closure.correctedBy() == null
                     ? Relation.UNRELATED
                     : readRelation(client, closure.correctedBy(), shard, visitedRunIds);
+            if (closure.correctedBy() == null || closureRelation != Relation.UNRELATED) {
+                relation = closureRelation;
+            }
             if (relation == Relation.CORRECTED_BY_FILE) {
                 break;
             }
         }
+        visitedRunIds.remove(runId);
         return relation;
     }
 
@@ -267,7 +374,7 @@ final class CancelledRuns {
         Optional<Payout> tooLatePayout = runChains.stream()
                 .flatMap(PayoutChain::streamEffectivePayouts)
                 .filter(payout -> !isStopped(payout))
-                .findFirst();
+                .min(Comparator.comparing(payout -> !hasEqualAmount(payout, request)));
         // The stopped replacement of an earlier run's wage is repeated with replaces, so it accounts for no new row.
         List<String> stoppedKeys = runChains.stream()
                 .filter(CancelledRuns::isChainStopped)
@@ -310,14 +417,23 @@ final class CancelledRuns {
 
     /** Records the operator's statements once every row is committed. A failure only makes the next file ask again. */
     void closeRuns(Supplier<PayoutdbClient> clientFactory, Payroll payroll, Terminal terminal) {
+        // Equal stopped wages identify the corrected run only if the file can belong to no other.
+        boolean mayInferRun =
+                stoppedRunIds.size() == 1 && options.correctedRunIds.isEmpty() && options.closedRunIds.isEmpty();
         for (String runId : Iterables.concat(options.correctedRunIds, options.closedRunIds, stoppedRunIds)) {
             try (PayoutdbClient client = clientFactory.get()) {
                 PayRunClient run = client.openSession().openPayRun(runId);
-                if (!stoppedRunIds.contains(runId) || hasExactlyStoppedWages(payroll, run)) {
-                    run.closePayRun(options.closedRunIds.contains(runId) ? null : options.payRun);
+                if (!stoppedRunIds.contains(runId) || (mayInferRun && hasExactlyStoppedWages(payroll, run))) {
+                    String correctedBy = options.closedRunIds.contains(runId) ? null : options.payRun;
+                    run.closePayRun(correctedBy);
+                    Optional<String> openRunId =
+                            correctedBy == null ? Optional.empty() : findOpenCorrection(client, runId);
                     terminal.printNote(
-                            "note: The cancelled pay run %s is closed. Equal rows of later runs are paid as new wages."
-                                    .formatted(runId));
+                            openRunId.isPresent()
+                                    ? "note: The correction %2$s of the pay run %1$s is cancelled too, so pay may ask about both again. If this file takes its place, repeat the command with --corrects %2$s."
+                                            .formatted(runId, openRunId.get())
+                                    : "note: The cancelled pay run %s is closed. Equal rows of later runs are paid as new wages."
+                                            .formatted(runId));
                 } else if (run.getPartialSummary().countTooLate() > 0) {
                     terminal.printNote(
                             "note: If this file completes the correction of the cancelled pay run %1$s, repeat the command with --corrects %1$s. Otherwise pay asks when a file equals what that run has paid."
@@ -329,6 +445,16 @@ final class CancelledRuns {
                                 .formatted(runId, error.getProblem().code()));
             }
         }
+    }
+
+    /** Returns the ID of a run that corrected {@code runId}, and is itself cancelled and open. */
+    private Optional<String> findOpenCorrection(PayoutdbClient client, String runId) {
+        return findSummary(client, runId).stream()
+                .flatMap(run -> run.closures().stream())
+                .flatMap(closure -> Stream.ofNullable(closure.correctedBy()))
+                .filter(correctionId ->
+                        readRelation(client, correctionId, NO_SHARD, new HashSet<>()) == Relation.UNKNOWN)
+                .findFirst();
     }
 
     /** Returns whether the file's run pays every unpaid row of {@code run} with its amount, and nothing else. That needs no statement. */
@@ -383,8 +509,11 @@ final class CancelledRuns {
 
     /** Returns whether {@code payout} has the file's run or one of its keys. */
     private boolean isInFile(Payout payout) {
-        return (options.payRun != null && options.payRun.equals(payout.payRunId()))
-                || Arrays.binarySearch(fileKeyHashes, hashKey(payout.idempotencyKey())) >= 0;
+        return (options.payRun != null && options.payRun.equals(payout.payRunId())) || hasFileKey(payout);
+    }
+
+    private boolean hasFileKey(Payout payout) {
+        return Arrays.binarySearch(fileKeyHashes, hashKey(payout.idempotencyKey())) >= 0;
     }
 
     /** The cancellation of a run writes off those of its payouts that an operator has resolved as cancelled. */

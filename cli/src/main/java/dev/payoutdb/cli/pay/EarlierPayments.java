@@ -3,7 +3,6 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.payoutdb.cli.support.PayoutLookup;
@@ -23,10 +22,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -73,7 +72,7 @@ final class EarlierPayments {
     private final @Nullable String payRun;
     private final boolean derivesKeys;
     private final boolean allowsSimilarKeys;
-    private final boolean allowsRepeatedWages;
+    private final boolean isDeclaredCorrection;
     private final CancelledRuns cancelledRuns;
 
     private final List<String> ignoredColumns;
@@ -96,7 +95,7 @@ final class EarlierPayments {
     EarlierPayments(PayrollOptions options, boolean derivesKeys, List<String> ignoredColumns) {
         payRun = options.payRun;
         allowsSimilarKeys = options.allowsSimilarKeys;
-        allowsRepeatedWages = options.allowsRepeatedWages;
+        isDeclaredCorrection = !options.correctedRunIds.isEmpty();
         cancelledRuns = new CancelledRuns(options);
         this.derivesKeys = derivesKeys;
         this.ignoredColumns = ignoredColumns;
@@ -163,12 +162,8 @@ final class EarlierPayments {
     @Nullable
     Problem checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems, Duration retryTimeout)
             throws IOException, InterruptedException {
-        if (client != null && !allowsRepeatedWages) {
-            cancelledRuns.setFileKeys(
-                    Iterators.transform(
-                            payroll.streamRows().iterator(),
-                            row -> row.request().idempotencyKey()),
-                    uncheckedRowNumbers.cardinality());
+        if (client != null) {
+            cancelledRuns.indexRows(payroll.streamRows().iterator(), uncheckedRowNumbers.cardinality());
         }
         payroll.rewindRows();
         AtomicReference<@Nullable Problem> stopCause = new AtomicReference<>();
@@ -239,10 +234,9 @@ final class EarlierPayments {
                 newRows.add(row);
             }
         }
-        if (!allowsRepeatedWages) {
-            cancelledRuns.checkRows(client, groupByAccount(newRows), keysByAccount, errors);
-        }
+        cancelledRuns.checkRows(client, groupByAccount(newRows), keysByAccount, errors);
         Map<Long, Problem> spellingErrors = new HashMap<>();
+        checkRespelledAccounts(client, newRows, keysByAccount, errors, spellingErrors);
         List<Candidate> candidates = listCandidatesOfOtherCase(client, newRows, histories, spellingErrors);
         newRows.forEach(row -> candidates.addAll(
                 listCandidates(row, requireNonNull(histories.get(row.request().accountId())))));
@@ -316,7 +310,7 @@ final class EarlierPayments {
     private Map<String, AccountKeys> readHistories(
             PayoutdbClient client, List<PayrollRow> rows, Map<Long, Problem> errors) {
         Map<String, AccountKeys> histories = new HashMap<>();
-        groupByAccount(rows).stream()
+        groupByAccount(rows).values().stream()
                 .collect(Collectors.groupingBy(this::selectHistoryLength))
                 .forEach((length, accounts) -> {
                     List<String> accountIds = accounts.stream()
@@ -337,10 +331,60 @@ final class EarlierPayments {
         return histories;
     }
 
-    private static Collection<List<PayrollRow>> groupByAccount(List<PayrollRow> rows) {
-        return rows.stream()
-                .collect(Collectors.groupingBy(row -> row.request().accountId()))
-                .values();
+    private static Map<String, List<PayrollRow>> groupByAccount(List<PayrollRow> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row.request().accountId()));
+    }
+
+    /**
+     * Compares {@code rows} with the cancelled runs of other spellings of their account IDs. Rows after the sample are compared only if
+     * the file may be a correction.
+     */
+    private void checkRespelledAccounts(
+            PayoutdbClient client,
+            List<PayrollRow> rows,
+            Map<String, AccountKeys> keysByAccount,
+            Map<Long, Problem> errors,
+            Map<Long, Problem> spellingErrors) {
+        Map<String, List<PayrollRow>> rowsBySpelling = new HashMap<>();
+        for (PayrollRow row : rows) {
+            if (isSampled(row) || cancelledRuns.mayCorrectRun()) {
+                listAccountSpellings(row.request().accountId())
+                        .forEach(spelling -> rowsBySpelling
+                                .computeIfAbsent(spelling, _ -> new ArrayList<>())
+                                .add(row));
+            }
+        }
+        List<String> spellings = List.copyOf(rowsBySpelling.keySet());
+        Iterator<AccountKeys> results =
+                lookUpAccountKeys(client, spellings, SHORT_HISTORY_LENGTH).iterator();
+        Map<String, AccountKeys> keysBySpelling = new HashMap<>();
+        // A declared correction always waits for an unanswered spelling.
+        Map<Long, Problem> lookupErrors = isDeclaredCorrection ? errors : spellingErrors;
+        for (String spelling : spellings) {
+            AccountKeys keys = results.next();
+            Problem error = keys.error();
+            if (error == null) {
+                keysBySpelling.put(spelling, keys);
+            } else if (!PayoutLookup.isAbsence(error)) {
+                requireNonNull(rowsBySpelling.get(spelling))
+                        .forEach(row -> lookupErrors.putIfAbsent(row.rowNumber(), error));
+            }
+        }
+        rowsBySpelling.keySet().retainAll(keysBySpelling.keySet());
+        keysBySpelling.putAll(keysByAccount);
+        cancelledRuns.checkRows(client, rowsBySpelling, keysBySpelling, errors);
+    }
+
+    private Set<String> listAccountSpellings(String accountId) {
+        Set<String> spellings = new HashSet<>();
+        if (!IdentifierSpelling.isPlain(accountId)) {
+            spellings.addAll(IdentifierSpelling.listAlternatives(accountId));
+        }
+        if (cancelledRuns.mayCorrectRun()) {
+            spellings.addAll(List.of(accountId.toLowerCase(Locale.ROOT), accountId.toUpperCase(Locale.ROOT)));
+        }
+        spellings.remove(accountId);
+        return spellings;
     }
 
     private int selectHistoryLength(List<PayrollRow> accountRows) {
@@ -495,7 +539,7 @@ final class EarlierPayments {
                 || hasSameHolder(request, payout);
     }
 
-    private static boolean hasSameHolder(PayoutRequest request, Payout payout) {
+    static boolean hasSameHolder(PayoutRequest request, Payout payout) {
         return payout.destination() != null
                 && payout.destination()
                         .holderName()

@@ -46,7 +46,8 @@ final class PayrollOptions {
 
     @Option(
             names = "--allow-repeated-wages",
-            description = "Do not compare this file with cancelled runs. Later files are still compared.")
+            description =
+                    "Compare this file only with the cancelled runs that it corrects. Later files are still compared.")
     boolean allowsRepeatedWages;
 
     @Option(
