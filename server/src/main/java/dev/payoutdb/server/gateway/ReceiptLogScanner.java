@@ -49,22 +49,23 @@ final class ReceiptLogScanner {
 
     private static final int MAX_WAITING_READS = 1_024;
 
-    /** {@code sequence} counts the reads in the order of their arrival. */
+    /** {@code sequence} counts the reads in the order of their arrival. No page that was requested before the read {@code minSequence} serves it. */
     private record WaitingRead(
             int shard,
             ReceiptRead read,
             ReceiptLogCursor cursor,
             Consumer<ReceiptPage> onPage,
             long sequence,
+            long minSequence,
             long arrivedAtMs) {}
 
     private record Progress(long offset, long updatedAtMs) {}
 
     /** {@code endReceipt} follows every receipt that the log had at {@code startedAtMs}. */
-    private record IdentifiedScan(long scanId, long startedAtMs, Optional<Receipt> endReceipt) {}
+    private record IdentifiedScan(long scanId, long firstSequence, long startedAtMs, Optional<Receipt> endReceipt) {}
 
     /** A page that was requested after the arrival of the read {@code readSequence}. */
-    private record CachedPage(ReceiptLogPage page, long readSequence, long receivedAtMs) {}
+    private record CachedPage(ReceiptLogPage page, long readSequence, long requestedAtMs, long receivedAtMs) {}
 
     private final Environment environment;
     private final BankProvider provider;
@@ -92,9 +93,12 @@ final class ReceiptLogScanner {
     }
 
     void enqueue(int shard, ReceiptRead read, long nowMs, Consumer<ReceiptPage> onPage) {
+        readCount++;
         recordScan(shard, read.getScan().getScanId(), nowMs);
+        IdentifiedScan scan = read.getScan().getScanId() == 0 ? null : scansByShard.get(shard);
         ReceiptLogCursor cursor = Protos.parse(ReceiptLogCursor.parser(), read.getCursor());
-        WaitingRead waiting = new WaitingRead(shard, read, cursor, onPage, ++readCount, nowMs);
+        WaitingRead waiting =
+                new WaitingRead(shard, read, cursor, onPage, readCount, scan == null ? 0 : scan.firstSequence(), nowMs);
         if (findPage(waiting, cursor).isPresent()) {
             servePages(waiting);
         } else if (waitingReads.size() >= MAX_WAITING_READS) {
@@ -112,10 +116,11 @@ final class ReceiptLogScanner {
                     shard,
                     new IdentifiedScan(
                             scanId,
+                            scan.firstSequence(),
                             scan.startedAtMs(),
                             scan.endReceipt().or(() -> sender.findReceiptSentAfter(scan.startedAtMs()))));
         } else if (scanId != 0) {
-            scansByShard.put(shard, new IdentifiedScan(scanId, nowMs, Optional.empty()));
+            scansByShard.put(shard, new IdentifiedScan(scanId, readCount, nowMs, Optional.empty()));
         }
     }
 
@@ -170,6 +175,7 @@ final class ReceiptLogScanner {
         fetching = true;
         prefetchCursor = cursor.equals(prefetchCursor) ? null : prefetchCursor;
         long readSequence = readCount;
+        long requestedAtMs = environment.loop().monotonicMillis();
         limiter.takePermit();
         environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
         provider.readReceiptLog(cursor.getProviderCursor(), result -> {
@@ -187,7 +193,7 @@ final class ReceiptLogScanner {
                                             receipts,
                                             nextCursor.isEmpty() ? cursor.getProviderCursor() : nextCursor,
                                             nextCursor.isEmpty())),
-                                    () -> completeFetch(routed.getFirst(), readSequence));
+                                    () -> completeFetch(routed.getFirst(), readSequence, requestedAtMs));
                 }
                 case ReadResult.Throttled _ -> fetching = false;
                 case ReadResult.Failed(String reason) -> {
@@ -215,13 +221,18 @@ final class ReceiptLogScanner {
             return;
         }
         restartTimesMsByShard.put(waiting.shard(), nowMs);
-        enqueue(waiting.shard(), waiting.read().toBuilder().clearCursor().build(), nowMs, waiting.onPage());
+        enqueue(
+                waiting.shard(),
+                waiting.read().toBuilder().clearCursor().build(),
+                nowMs,
+                page -> waiting.onPage()
+                        .accept(page.toBuilder().setRestarted(true).build()));
     }
 
-    private void completeFetch(ReceiptLogPage page, long readSequence) {
+    private void completeFetch(ReceiptLogPage page, long readSequence, long requestedAtMs) {
         fetching = false;
-        cachedPages.addFirst(
-                new CachedPage(page, readSequence, environment.loop().monotonicMillis()));
+        cachedPages.addFirst(new CachedPage(
+                page, readSequence, requestedAtMs, environment.loop().monotonicMillis()));
         if (cachedPages.size() > CACHED_PAGE_COUNT) {
             cachedPages.removeLast();
         }
@@ -233,10 +244,17 @@ final class ReceiptLogScanner {
 
     private Optional<ReceiptLogPage> findPage(WaitingRead waiting, ReceiptLogCursor cursor) {
         return cachedPages.stream()
+                .filter(cached -> isFresh(cached, waiting))
                 .filter(cached -> !cached.page().isLast() || mayEndScan(cached, waiting))
                 .map(CachedPage::page)
                 .filter(page -> page.findStartIndex(cursor).isPresent())
                 .findFirst();
+    }
+
+    /** A receipt can appear before visible ones, so any page can become incomplete, not only the last. */
+    private static boolean isFresh(CachedPage cached, WaitingRead waiting) {
+        return cached.readSequence() >= waiting.minSequence()
+                && waiting.arrivedAtMs() - cached.requestedAtMs() < ReceiptPages.MAX_CACHED_AGE_MS;
     }
 
     private boolean mayEndScan(CachedPage lastPage, WaitingRead waiting) {

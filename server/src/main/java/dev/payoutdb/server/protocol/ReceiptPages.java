@@ -14,6 +14,9 @@ import java.util.List;
  * loop must neither encode nor compress them.
  */
 public final class ReceiptPages {
+    /** A gateway serves no scan with a page that it requested this long before the read arrived. */
+    public static final long MAX_CACHED_AGE_MS = 5_000;
+
     private static final int COMPRESSION_LEVEL = 1;
 
     private ReceiptPages() {}

@@ -42,6 +42,7 @@ public final class SimulatedBank {
     private final List<Arrival> arrivals = new ArrayList<>();
     private final Map<String, Arrival> arrivalsByKey = new HashMap<>();
     private final Set<String> foreignKeys = new HashSet<>();
+    private final Map<String, Long> hiddenUntilMsByKey = new HashMap<>();
     private final Set<String> lostKeys = new HashSet<>();
     private final Set<String> invalidReceiptKeys = new HashSet<>();
     private final Set<String> unreadableKeys = new HashSet<>();
@@ -106,6 +107,11 @@ public final class SimulatedBank {
     /** Appends {@code entry} to the log as it is. Lookups omit it, and no rule of the bank applies to it. */
     public void addLogEntry(Receipt entry) {
         arrivals.add(new Arrival(entry, world.scheduler().getNowMs()));
+    }
+
+    /** Omits the entries of {@code idempotencyKey} for the next {@code durationMs}, while later entries are visible. */
+    public void hideReceipts(String idempotencyKey, long durationMs) {
+        hiddenUntilMsByKey.put(idempotencyKey, world.scheduler().getNowMs() + durationMs);
     }
 
     /** Rejects every cursor until the log is read from its start. */
@@ -368,7 +374,7 @@ public final class SimulatedBank {
                 .distinct()
                 .flatMap(key -> Stream.concat(
                         Stream.ofNullable(arrivalsByKey.get(key)), Stream.ofNullable(returnsByKey.get(key))))
-                .filter(this::isVisible)
+                .filter(arrival -> isVisible(arrival) && !isHidden(arrival))
                 .map(this::readReceipt)
                 .toList();
         return new BankProvider.ReadResult.Page(receipts, "");
@@ -384,7 +390,10 @@ public final class SimulatedBank {
         int index = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
         List<Receipt> receipts = new ArrayList<>();
         while (receipts.size() < pageSize && isVisibleAt(index)) {
-            receipts.add(readReceipt(arrivals.get(index++)));
+            Arrival arrival = arrivals.get(index++);
+            if (!isHidden(arrival)) {
+                receipts.add(readReceipt(arrival));
+            }
         }
         return new BankProvider.ReadResult.Page(receipts, isVisibleAt(index) ? Integer.toString(index) : "");
     }
@@ -435,6 +444,11 @@ public final class SimulatedBank {
                         key,
                         arrival.receipt().getReceiptId());
         return arrival.receipt();
+    }
+
+    private boolean isHidden(Arrival arrival) {
+        return world.scheduler().getNowMs()
+                < hiddenUntilMsByKey.getOrDefault(arrival.receipt().getIdempotencyKey(), Long.MIN_VALUE);
     }
 
     private boolean isVisibleAt(int index) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.ReceiptNotice;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.Severity;
@@ -13,11 +14,14 @@ import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +43,13 @@ final class ReceiptLogFollower {
         long reachedEndAtMs;
         long coveredUntilMs = Long.MIN_VALUE;
         long createdAtMs;
+
+        /** The value of {@link #coveredUntilMs} that another shard waits for. */
+        long requestedUntilMs = Long.MIN_VALUE;
+
         boolean running;
 
-        /** The value of {@link ReceiptLogScans#awaitsFirstRead} at the last check. */
+        /** The value of {@link #needsFirstRead} at the last check. */
         boolean awaitedFirstRead;
 
         /** The monotonic time from which {@link #prematurePage}'s lag bound counts. */
@@ -53,6 +61,10 @@ final class ReceiptLogFollower {
 
         /** Whether an assumption waits for the end of this log. */
         boolean blocksSending;
+
+        boolean isAwaitedByPeer() {
+            return coveredUntilMs < requestedUntilMs;
+        }
     }
 
     private final ShardContext context;
@@ -110,12 +122,14 @@ final class ReceiptLogFollower {
         for (String provider : providers) {
             Subscription subscription =
                     subscriptions.computeIfAbsent(provider, _ -> createSubscription(provider, !unchecked.isEmpty()));
-            if (scans.awaitsFirstRead(provider) && !subscription.awaitedFirstRead) {
+            if (needsFirstRead(provider) && !subscription.awaitedFirstRead) {
                 subscription.nextScanAtMs = nowMs;
                 subscription.reachedEndAtMs = nowMs;
             }
-            subscription.awaitedFirstRead = scans.awaitsFirstRead(provider);
-            if (!subscription.running && nowMs >= subscription.nextScanAtMs) {
+            subscription.awaitedFirstRead = needsFirstRead(provider);
+            boolean isDue = nowMs >= subscription.nextScanAtMs
+                    || (subscription.isAwaitedByPeer() && subscription.retryDelayMs == MIN_RETRY_DELAY_MS);
+            if (!subscription.running && isDue) {
                 startScan(provider, subscription);
             }
             areAllChecked &= !subscription.blocksSending;
@@ -143,13 +157,22 @@ final class ReceiptLogFollower {
         return subscription;
     }
 
+    private boolean needsFirstRead(String provider) {
+        return scans.awaitsFirstRead(provider) && !scans.awaitsOtherShards(provider);
+    }
+
     private void startScan(String provider, Subscription subscription) {
-        boolean isPeriodic = !subscription.blocksSending && !scans.awaitsFirstRead(provider);
+        boolean isPeriodic =
+                !subscription.blocksSending && !needsFirstRead(provider) && !subscription.isAwaitedByPeer();
         subscription.running = true;
-        // A gateway may answer a periodic scan with a last page that is up to one interval old.
+        // A gateway may answer a periodic scan with cached pages.
         long startedAtMs = context.getMonotonicMs();
-        long coveredUntilMs = startedAtMs - getIntervalMs();
-        scans.scanNewReceipts(provider, isPeriodic, lastPage -> {
+        long coveredUntilMs = startedAtMs - (isPeriodic ? ReceiptPages.MAX_CACHED_AGE_MS : 0);
+        boolean isPreview = subscription.prematurePage != null
+                && !subscription.isAwaitedByPeer()
+                && startedAtMs < subscription.waitsSinceMs + ReceiptLag.getBoundMs(context, subscription.prematurePage);
+        boolean isTailScan = isPreview || (isPeriodic && !scans.takeRescanPermit(provider));
+        Consumer<Optional<ReceiptPage>> onFinished = lastPage -> {
             long nowMs = context.getMonotonicMs();
             subscription.running = false;
             if (lastPage.isPresent()) {
@@ -158,7 +181,7 @@ final class ReceiptLogFollower {
                 subscription.waitsSinceMs = Math.max(
                         subscription.createdAtMs, followsOtherSystem ? scans.getTermObservedAtMs() : Long.MIN_VALUE);
                 long visibleAtMs = subscription.waitsSinceMs + ReceiptLag.getBoundMs(context, page);
-                boolean isPremature = startedAtMs < visibleAtMs
+                boolean isPremature = (isPreview || startedAtMs < visibleAtMs)
                         && (followsOtherSystem
                                 || (subscription.blocksSending
                                         && state.getLedgers()
@@ -166,14 +189,20 @@ final class ReceiptLogFollower {
                                                 .isPresent()));
                 subscription.blocksSending &= isPremature;
                 subscription.prematurePage = isPremature ? page : null;
-                subscription.reachedEndAtMs = nowMs;
-                commitLog.awaitAllApplied(() -> subscription.coveredUntilMs = coveredUntilMs);
+                subscription.reachedEndAtMs =
+                        isPeriodic && scans.awaitsOtherShards(provider) ? subscription.reachedEndAtMs : nowMs;
+                if (!isTailScan) {
+                    commitLog.awaitAllApplied(
+                            () -> subscription.coveredUntilMs = Math.max(subscription.coveredUntilMs, coveredUntilMs));
+                    // A peer that needs a later scan repeats its request.
+                    subscription.requestedUntilMs = Long.MIN_VALUE;
+                }
                 subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
                 subscription.nextScanAtMs = Math.min(
                         nowMs
-                                + (scans.awaitsFirstRead(provider) && !isPremature
+                                + (needsFirstRead(provider) && !isPremature
                                         ? MIN_RETRY_DELAY_MS
-                                        : page.getNextRoundDelayMs()),
+                                        : isPremature ? getIntervalMs() : page.getNextRoundDelayMs()),
                         isPremature ? visibleAtMs : Long.MAX_VALUE);
                 startDueScans();
             } else {
@@ -182,7 +211,27 @@ final class ReceiptLogFollower {
                 subscription.retryDelayMs = Math.min(
                         2 * subscription.retryDelayMs, isPeriodic ? getIntervalMs() : MAX_BLOCKED_RETRY_DELAY_MS);
             }
-        });
+        };
+        if (isTailScan) {
+            scans.scanTail(provider, onFinished);
+        } else {
+            scans.scanNewReceipts(provider, isPeriodic, onFinished);
+        }
+    }
+
+    /** Returns whether the state has the receipts that another shard asks for in {@code notice}, and otherwise schedules a scan. */
+    boolean requestCoverage(ReceiptNotice notice) {
+        long untilMs = context.getMonotonicMs() - notice.getCoverageAgeMs();
+        if (notice.getCoverageProvider().isEmpty() || getCoveredUntilMs(notice.getCoverageProvider()) >= untilMs) {
+            return true;
+        }
+        for (String provider : state.getConfiguration().listSameBank(notice.getCoverageProvider())) {
+            Subscription subscription = subscriptions.get(provider);
+            if (subscription != null) {
+                subscription.requestedUntilMs = Math.max(subscription.requestedUntilMs, untilMs);
+            }
+        }
+        return false;
     }
 
     private void confirmAssumptions(List<Ledger> ledgers) {
@@ -245,9 +294,10 @@ final class ReceiptLogFollower {
                         "receipt_log_unread",
                         isBlocked ? Severity.CRITICAL : Severity.WARNING,
                         subject,
-                        "The receipt log of %s has not been read to its end, so %s."
+                        "The receipt log of %s has not been read to its end%s, so %s."
                                 .formatted(
                                         provider,
+                                        scans.awaitsOtherShards(provider) ? " by every other shard" : "",
                                         isBlocked ? "nothing is sent" : "returns and unexplained receipts are late"),
                         "A long log takes time. Otherwise the gateways' logs say why the bank does not answer. Remove a bank that has closed the account from provider.retired.");
             }

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogRecord;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,6 +41,8 @@ final class ReceiptLogScans {
     /** Owns the key of an invalid receipt, which names no account. No payout has this account ID. */
     private static final String NO_ACCOUNT = "";
 
+    private static final int MAX_KEYLESS_FINGERPRINTS = 64;
+
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
@@ -48,11 +53,17 @@ final class ReceiptLogScans {
     private final ReceiptNotices notices;
     private final ShardState state;
     private final ShardMap shardMap;
+    private final Map<String, StablePrefix> stablePrefixes = new TreeMap<>();
 
     /** The first position of the bank in force at the last scan, and the monotonic time of the first scan since. */
     private long termFirstPosition = -1;
 
     private long termObservedAtMs;
+
+    /** The first positions of the last terms for which the other shards' reads were requested, and confirmed. */
+    private long requestedTermPosition;
+
+    private long confirmedTermPosition;
 
     ReceiptLogScans(
             ShardContext context,
@@ -75,11 +86,42 @@ final class ReceiptLogScans {
         shardMap = context.getTopology().getShardMap();
     }
 
-    /** Scans from the committed cursor. {@code onFinished} gets the last page, or nothing if the end was not reached. */
+    /** Scans from the stable cursor. {@code onFinished} gets the last page, or nothing if the end was not reached. */
     void scanNewReceipts(String provider, boolean isPeriodic, Consumer<Optional<ReceiptPage>> onFinished) {
-        ReceiptLogCursor cursor =
-                state.getUnexplainedReceipts().getProgress(provider).getCursor();
-        new Scan(provider, _ -> false, onFinished).start(cursor, isPeriodic);
+        new Scan(provider, _ -> false, onFinished).start(getStableCursor(provider), isPeriodic);
+    }
+
+    /** A periodic scan from the last receipt read. It misses those that have appeared before that one, so it proves no absence. */
+    void scanTail(String provider, Consumer<Optional<ReceiptPage>> onFinished) {
+        new Scan(provider, _ -> false, onFinished).start(getProgress(provider).getCursor(), true);
+    }
+
+    /** Returns whether the periodic scan that begins now should be {@link #scanNewReceipts}, and not {@link #scanTail}. */
+    boolean takeRescanPermit(String provider) {
+        ReceiptLogCursor stable = getStableCursor(provider);
+        return getProgress(provider).getCursor().getOffset() <= stable.getOffset()
+                || getStablePrefix(provider)
+                        .takeRescanPermit(stable, context.getMonotonicMs(), context.getWallClockMs());
+    }
+
+    private ReceiptLogProgress getProgress(String provider) {
+        return state.getUnexplainedReceipts().getProgress(provider);
+    }
+
+    private ReceiptLogCursor getStableCursor(String provider) {
+        ReceiptLogProgress progress = getProgress(provider);
+        return progress.hasStableCursor() ? progress.getStableCursor() : progress.getCursor();
+    }
+
+    private StablePrefix getStablePrefix(String provider) {
+        return stablePrefixes.computeIfAbsent(provider, _ -> new StablePrefix());
+    }
+
+    /** Returns whether the first read of {@code provider} waits only for the other shards to read its log. */
+    boolean awaitsOtherShards(String provider) {
+        return awaitsFirstRead(provider)
+                && requestedTermPosition == state.getConfiguration().getBankFirstPosition()
+                && confirmedTermPosition != requestedTermPosition;
     }
 
     /** As {@link #scanNewReceipts}, from the start of the log. It gives up after a page for which {@code isObsolete} holds. */
@@ -129,15 +171,27 @@ final class ReceiptLogScans {
         /** The time from {@link #getTermObservedAtMs} until the start. */
         private long termAgeMs;
 
+        private long startedAtMs;
+        private ReceiptLogCursor stableCursor;
+
+        /** Whether the scan began after {@link #stableCursor}, which it therefore cannot advance. */
+        private boolean isTailScan;
+
+        private final Queue<Long> keylessFingerprints = EvictingQueue.create(MAX_KEYLESS_FINGERPRINTS);
+
         Scan(String provider, Predicate<ReceiptPage> isObsolete, Consumer<Optional<ReceiptPage>> onFinished) {
             this.isObsolete = isObsolete;
             this.provider = provider;
             this.onFinished = onFinished;
+            stableCursor = getStableCursor(provider);
+            keylessFingerprints.addAll(getProgress(provider).getKeylessFingerprintsList());
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
             long observedAtMs = getTermObservedAtMs();
-            termAgeMs = context.getMonotonicMs() - observedAtMs;
+            startedAtMs = context.getMonotonicMs();
+            termAgeMs = startedAtMs - observedAtMs;
+            isTailScan = cursor.getOffset() > stableCursor.getOffset();
             startPosition = isPeriodic ? 0 : state.getApplied().getPosition();
             ReceiptRead read = ReceiptRead.newBuilder()
                     .setScan(ReceiptScan.newBuilder()
@@ -171,7 +225,10 @@ final class ReceiptLogScans {
                 if (!receipt.getInvalidReason().isEmpty()) {
                     // It names no account, so it may be for a payout of this shard.
                     ownReceipts.add(receipt);
-                    if (!hasUnknownRange && !state.getLedgers().isWithheld(receipt.getIdempotencyKey())) {
+                    boolean isRepeated = receipt.getIdempotencyKey().isEmpty() && !recordKeylessEntry(receipt);
+                    if (!isRepeated
+                            && !hasUnknownRange
+                            && !state.getLedgers().isWithheld(receipt.getIdempotencyKey())) {
                         routeInvalidReceipt(receipt);
                     }
                     continue;
@@ -192,6 +249,15 @@ final class ReceiptLogScans {
                 }
             }
             verifier.verifyLogPage(ownReceipts);
+        }
+
+        /** Returns whether {@code receipt} may be new. Entries without an ID cannot be told apart. */
+        private boolean recordKeylessEntry(Receipt receipt) {
+            long fingerprint = Hashing.farmHashFingerprint64()
+                    .hashBytes(receipt.toByteArray())
+                    .asLong();
+            return receipt.getReceiptId().isEmpty()
+                    || (!keylessFingerprints.contains(fingerprint) && keylessFingerprints.add(fingerprint));
         }
 
         private void routeInvalidReceipt(Receipt receipt) {
@@ -231,6 +297,7 @@ final class ReceiptLogScans {
                 return;
             }
             lastPage = page;
+            advanceStableCursor(page);
             Map<Integer, List<Receipt>> pageNotices = noticesByShard;
             noticesByShard = new TreeMap<>();
             notices.deliverReceipts(
@@ -242,6 +309,36 @@ final class ReceiptLogScans {
                             continueScan.run();
                         }
                     }));
+        }
+
+        private void advanceStableCursor(ReceiptPage page) {
+            StablePrefix prefix = getStablePrefix(provider);
+            if (page.getRestarted()) {
+                prefix.clearOffsets();
+                stableCursor = ReceiptLogCursor.getDefaultInstance();
+                isTailScan = false;
+            }
+            prefix.recordPage(
+                    page.getLogCursor().getOffset(), ReceiptLag.getBoundMs(context, page), context.getMonotonicMs());
+            if (!isTailScan) {
+                stableCursor = prefix.advanceCursor(stableCursor, page.getLogCursor(), startedAtMs);
+            }
+        }
+
+        /**
+         * Returns whether the other shards have read the log for the term that began at {@code termPosition}, and otherwise asks
+         * them to. Only the shard of a key can report a receipt that names another account than the key's payout.
+         */
+        private boolean confirmOtherShardsRead(long termPosition) {
+            if (requestedTermPosition != termPosition) {
+                requestedTermPosition = termPosition;
+                notices.awaitCoverage(
+                        provider,
+                        startedAtMs,
+                        () -> state.getConfiguration().getBankFirstPosition() != termPosition,
+                        _ -> confirmedTermPosition = Math.max(confirmedTermPosition, termPosition));
+            }
+            return confirmedTermPosition == termPosition;
         }
 
         /** The cursor stays before a keyless return until its payout has been searched for. */
@@ -274,10 +371,16 @@ final class ReceiptLogScans {
             boolean reachesEnd = page.getNextCursor().isEmpty() && !isPremature;
             boolean endsFirstRead = reachesEnd
                     && committed.getReadAfterPosition() < bankFirstPosition
-                    && startPosition >= bankFirstPosition;
+                    && startPosition >= bankFirstPosition
+                    && (!awaitsFirstRead(provider)
+                            || page.getLogCursor().getOffset() == 0
+                            || confirmOtherShardsRead(bankFirstPosition));
             ReceiptLogProgress progress = committed.toBuilder()
                     .setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
+                    .setStableCursor(stableCursor)
+                    .clearKeylessFingerprints()
+                    .addAllKeylessFingerprints(keylessFingerprints)
                     .setHasReachedEnd(committed.getHasReachedEnd() || reachesEnd)
                     .build();
             if (!progress.equals(committed) && !restoreDetector.isRestoreDetected()) {

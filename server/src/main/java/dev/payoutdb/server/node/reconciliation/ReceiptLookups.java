@@ -216,9 +216,7 @@ final class ReceiptLookups {
     private void lookUp(String provider, List<StoredPayout> payouts, Consumer<Boolean> onFinished) {
         KeyList.Builder keys = KeyList.newBuilder();
         payouts.forEach(payout -> keys.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey()));
-        List<StoredPayout> pastBound = payouts.stream()
-                .filter(payout -> resendProofs.isCandidate(provider, payout))
-                .toList();
+        List<StoredPayout> pastBound = resendProofs.selectCandidates(provider, payouts);
         ReceiptRead read =
                 ReceiptRead.newBuilder().setLookup(keys).setIncludeBodies(true).build();
         reader.readProvider(

@@ -9,11 +9,16 @@ import dev.payoutdb.core.proto.ReceiptNoticeReply;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Carries a receipt from the shard of its key to the shard whose account has claimed that key. */
@@ -24,7 +29,11 @@ final class ReceiptNotices {
     /** Keeps a notice of the largest payouts under 1 MiB. */
     private static final int MAX_RECEIPTS_PER_NOTICE = 100;
 
-    private record Notice(int shard, ReceiptNotice content) {}
+    private record Notice(int shard, Supplier<ReceiptNotice> content) {
+        Notice(int shard, ReceiptNotice content) {
+            this(shard, () -> content);
+        }
+    }
 
     private final ShardContext context;
     private final Scope scope;
@@ -38,16 +47,24 @@ final class ReceiptNotices {
         this.verifier = verifier;
     }
 
-    void receiveNotice(String peer, Envelope request) {
+    /** {@code hasCoverage} is the answer to the notice's {@code coverage_provider}. */
+    void receiveNotice(String peer, Envelope request, boolean hasCoverage) {
         verifier.verifyNotice(request.getReceiptNotice().getReceiptsList());
         verifier.recordMatchedReturns(request.getReceiptNotice().getMatchedReturnsList());
-        commitLog.awaitAllApplied(() -> context.send(
-                peer,
-                Protos.createReply(request)
-                        .setReceiptNoticeReply(ReceiptNoticeReply.newBuilder()
-                                .setHasReachedEnd(context.getState()
-                                        .getUnexplainedReceipts()
-                                        .hasReachedEnd()))));
+        commitLog.awaitAllApplied(
+                () -> context.send(peer, Protos.createReply(request).setReceiptNoticeReply(createReply(hasCoverage))));
+    }
+
+    private ReceiptNoticeReply.Builder createReply(boolean hasCoverage) {
+        UnexplainedReceipts unexplained = context.getState().getUnexplainedReceipts();
+        ReceiptNoticeReply.Builder reply = ReceiptNoticeReply.newBuilder()
+                .setHasReachedEnd(unexplained.hasReachedEnd())
+                .setHasCoverage(hasCoverage);
+        unexplained
+                .findLastAlarmTimeMs()
+                .ifPresent(timeMs -> reply.setFindingAgeMs(
+                        unexplained.countUnaccepted() > 0 ? 0 : Math.max(0, context.getWallClockMs() - timeMs)));
+        return reply;
     }
 
     /** Runs {@code onDelivered} once each other shard has committed what its receipts prove. */
@@ -94,10 +111,36 @@ final class ReceiptNotices {
     /** Runs {@code onRead} once each other shard has read the provider's log to its end, and so delivered its notices. */
     void awaitAllShardsRead(Runnable onRead) {
         new Delivery(ReceiptNoticeReply::getHasReachedEnd, onRead)
-                .start(IntStream.range(0, context.getTopology().getShardCount())
-                        .filter(shard -> shard != context.shard())
-                        .mapToObj(shard -> new Notice(shard, ReceiptNotice.getDefaultInstance()))
-                        .toList());
+                .start(createBroadcast(ReceiptNotice::getDefaultInstance));
+    }
+
+    /**
+     * Makes each other shard apply all receipts that {@code provider} showed at the monotonic {@code untilMs}, unless
+     * {@code isObsolete} becomes true. {@code onCovered} gets the last time, by this node's wall clock, at which one of those shards
+     * found an unexplained receipt or still had its alarm, or {@link Long#MIN_VALUE}.
+     */
+    void awaitCoverage(String provider, long untilMs, BooleanSupplier isObsolete, LongConsumer onCovered) {
+        LongSummaryStatistics findingTimesMs = new LongSummaryStatistics();
+        Delivery delivery = new Delivery(
+                reply -> {
+                    if (reply.getHasCoverage() && reply.hasFindingAgeMs()) {
+                        findingTimesMs.accept(context.getWallClockMs() - reply.getFindingAgeMs());
+                    }
+                    return reply.getHasCoverage();
+                },
+                () -> onCovered.accept(findingTimesMs.getMax()));
+        delivery.isObsolete = isObsolete;
+        delivery.start(createBroadcast(() -> ReceiptNotice.newBuilder()
+                .setCoverageProvider(provider)
+                .setCoverageAgeMs(context.getMonotonicMs() - untilMs)
+                .build()));
+    }
+
+    private List<Notice> createBroadcast(Supplier<ReceiptNotice> content) {
+        return IntStream.range(0, context.getTopology().getShardCount())
+                .filter(shard -> shard != context.shard())
+                .mapToObj(shard -> new Notice(shard, content))
+                .toList();
     }
 
     /** Repeats each of some notices until it has a sufficient reply. */
@@ -105,6 +148,7 @@ final class ReceiptNotices {
         private final Predicate<ReceiptNoticeReply> isSufficient;
         private final Runnable onComplete;
         private final List<Notice> openNotices = new ArrayList<>();
+        private BooleanSupplier isObsolete = () -> false;
 
         Delivery(Predicate<ReceiptNoticeReply> isSufficient, Runnable onComplete) {
             this.isSufficient = isSufficient;
@@ -121,14 +165,16 @@ final class ReceiptNotices {
 
         /** Only a primary answers, so all nodes of the shard are asked. */
         private void sendNotice(Notice notice) {
-            if (!openNotices.contains(notice)) {
+            if (!openNotices.contains(notice) || isObsolete.getAsBoolean()) {
                 return;
             }
             scope.schedule(RETRY_INTERVAL_MS, () -> sendNotice(notice));
             for (ProcessSpec node : context.getTopology().getNodes(notice.shard())) {
                 scope.request(
                         node.name(),
-                        Envelope.newBuilder().setShard(notice.shard()).setReceiptNotice(notice.content()),
+                        Envelope.newBuilder()
+                                .setShard(notice.shard())
+                                .setReceiptNotice(notice.content().get()),
                         REPLY_TIMEOUT_MS,
                         reply -> {
                             if (isSufficient.test(reply.getReceiptNoticeReply())

@@ -91,7 +91,7 @@ public final class Reconciler implements StateListener {
         lookups = new ReceiptLookups(
                 context,
                 scope,
-                new ResendProofs(context, commitLog, logFollower::getCoveredUntilMs),
+                new ResendProofs(context, commitLog, notices, logFollower::getCoveredUntilMs),
                 reader,
                 verifier,
                 () -> state.getLedgers().areAllReconciled());
@@ -139,7 +139,7 @@ public final class Reconciler implements StateListener {
     }
 
     public void receiveNotice(String peer, Envelope request) {
-        notices.receiveNotice(peer, request);
+        notices.receiveNotice(peer, request, logFollower.requestCoverage(request.getReceiptNotice()));
     }
 
     /** Reports the promotion, now that no batch of an older epoch can begin to be written, and runs the remaining phases. */

@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.UnexplainedReceiptRow;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** The receipts that no batch explains, by key and in the order found, and how far the provider's log has been read. */
@@ -91,6 +92,13 @@ public final class UnexplainedReceipts {
                 .flatMap(indexEntry -> readRow(indexEntry.getValue()).getEntriesList().stream()
                         .filter(entry -> entry.getSequence() == indexEntry.getKey()))
                 .toList();
+    }
+
+    /** Returns the wall-clock time of the last finding that raised an alarm. */
+    public OptionalLong findLastAlarmTimeMs() {
+        return scanFindings(Math.max(0, getState().getLastSequence() - 1), 1).stream()
+                .mapToLong(StoredUnexplainedReceipt::getFoundAtMs)
+                .max();
     }
 
     /** Returns the next keys that have findings, and fewer than {@code limit} only at the end. */
