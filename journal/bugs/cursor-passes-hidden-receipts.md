@@ -18,9 +18,12 @@ A second read of an invalid entry without a key would look like a restore after 
 | Require that the log grows only at its end | A table with a sequence column and concurrent transactions breaks that, and nothing would detect it. |
 | Commit no cursor in a preview | The periodic read would still miss a return. |
 | One cursor that trails by the bound | With the defaults, each receipt would be read 30 times. |
-| Adopt a cursor that is one bound old | Its offset omits the hidden receipts, and a long scan that fails would keep no progress. |
+| Always adopt a cursor that is one bound old | Its offset omits the hidden receipts, and a long scan that fails would keep no progress. |
 
 **First attempt.** Each scan during a lag wait began at the stable cursor, in every round. `UnexplainedReceiptTest` counted too many pages. These previews now read only the tail, a full interval apart.
+
+**Second attempt.** Cursors were compared by offset alone. Empty pages leave it unchanged, so the stable cursor never passed them, and each round read them again and logged its progress.
+`SimulationTest` found that at seed 286. A scan that ends with no further receipt now adopts the cursor that was seen a lag bound earlier.
 
 **Cost.** By reasoning, each receipt is read about three times, and the first read of a long log takes two passes. A bank that states a bound of 0 has neither cost.
 The cursor of an earlier release is taken as stable, so only `audit` finds what that release had passed.

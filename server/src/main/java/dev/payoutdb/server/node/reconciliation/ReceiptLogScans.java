@@ -99,7 +99,7 @@ final class ReceiptLogScans {
     /** Returns whether the periodic scan that begins now should be {@link #scanNewReceipts}, and not {@link #scanTail}. */
     boolean takeRescanPermit(String provider) {
         ReceiptLogCursor stable = getStableCursor(provider);
-        return getProgress(provider).getCursor().getOffset() <= stable.getOffset()
+        return !StablePrefix.mayFollow(getProgress(provider).getCursor(), stable)
                 || getStablePrefix(provider)
                         .takeRescanPermit(stable, context.getMonotonicMs(), context.getWallClockMs());
     }
@@ -191,7 +191,7 @@ final class ReceiptLogScans {
             long observedAtMs = getTermObservedAtMs();
             startedAtMs = context.getMonotonicMs();
             termAgeMs = startedAtMs - observedAtMs;
-            isTailScan = cursor.getOffset() > stableCursor.getOffset();
+            isTailScan = isPeriodic && StablePrefix.mayFollow(cursor, stableCursor);
             startPosition = isPeriodic ? 0 : state.getApplied().getPosition();
             ReceiptRead read = ReceiptRead.newBuilder()
                     .setScan(ReceiptScan.newBuilder()
@@ -318,10 +318,9 @@ final class ReceiptLogScans {
                 stableCursor = ReceiptLogCursor.getDefaultInstance();
                 isTailScan = false;
             }
-            prefix.recordPage(
-                    page.getLogCursor().getOffset(), ReceiptLag.getBoundMs(context, page), context.getMonotonicMs());
+            prefix.recordPage(page, ReceiptLag.getBoundMs(context, page), context.getMonotonicMs());
             if (!isTailScan) {
-                stableCursor = prefix.advanceCursor(stableCursor, page.getLogCursor(), startedAtMs);
+                stableCursor = prefix.advanceCursor(stableCursor, page, startedAtMs);
             }
         }
 

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.ReceiptLogCursor;
+import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.server.protocol.ReceiptPages;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,22 +12,29 @@ import java.util.TreeMap;
  * have arrived, so they are all visible after the lag bound. See journal/bugs/cursor-passes-hidden-receipts.md.
  */
 final class StablePrefix {
-    /** The highest offset that the log had shown, by monotonic time. */
-    private final NavigableMap<Long, Long> offsetsByTimeMs = new TreeMap<>();
+    /** The furthest cursor that the log had shown, by monotonic time. */
+    private final NavigableMap<Long, ReceiptLogCursor> cursorsByTimeMs = new TreeMap<>();
 
     private long lagBoundMs;
     private long lastRescanRound = -1;
 
-    /** Records that a page ended at {@code offset}, at a bank that now has {@code lagBoundMs}. */
-    void recordPage(long offset, long lagBoundMs, long nowMs) {
+    /** Records the end of {@code page}, from a bank that now has {@code lagBoundMs}. */
+    void recordPage(ReceiptPage page, long lagBoundMs, long nowMs) {
         this.lagBoundMs = lagBoundMs;
-        if (offsetsByTimeMs.isEmpty() || offset > offsetsByTimeMs.lastEntry().getValue()) {
-            offsetsByTimeMs.put(nowMs, offset);
+        ReceiptLogCursor end = page.getLogCursor();
+        ReceiptLogCursor furthest = getCursorAt(nowMs);
+        if (end.getOffset() > furthest.getOffset() || (page.getNextCursor().isEmpty() && mayFollow(end, furthest))) {
+            cursorsByTimeMs.put(nowMs, end);
         }
     }
 
     void clearOffsets() {
-        offsetsByTimeMs.clear();
+        cursorsByTimeMs.clear();
+    }
+
+    /** Returns whether {@code cursor} may lie after {@code other}. An empty page changes a cursor, but not its offset. */
+    static boolean mayFollow(ReceiptLogCursor cursor, ReceiptLogCursor other) {
+        return cursor.getOffset() >= other.getOffset() && !cursor.equals(other);
     }
 
     /**
@@ -35,36 +43,52 @@ final class StablePrefix {
      */
     boolean takeRescanPermit(ReceiptLogCursor stable, long nowMs, long wallClockMs) {
         long round = wallClockMs / Math.max(1, lagBoundMs);
-        if (round == lastRescanRound || getLength(nowMs) <= stable.getOffset()) {
+        if (round == lastRescanRound || !mayFollow(getCursorAt(getCutoffMs(nowMs)), stable)) {
             return false;
         }
         lastRescanRound = round;
         return true;
     }
 
-    /** Returns the stable cursor after a scan that began at {@code startedAtMs} has read from {@code stable} to {@code end}. */
-    ReceiptLogCursor advanceCursor(ReceiptLogCursor stable, ReceiptLogCursor end, long startedAtMs) {
-        long length = getLength(startedAtMs);
-        ReceiptLogCursor candidate = end.getOffset() <= length
-                ? end
-                : end.toBuilder()
-                        .setOffset(end.getProviderOffset())
-                        .clearLastReceiptId()
-                        .build();
-        if (candidate.getOffset() > length || candidate.getOffset() <= stable.getOffset()) {
+    /** Returns the stable cursor after a scan that began at {@code startedAtMs} has read from {@code stable} through {@code page}. */
+    ReceiptLogCursor advanceCursor(ReceiptLogCursor stable, ReceiptPage page, long startedAtMs) {
+        ReceiptLogCursor end = page.getLogCursor();
+        Long observedAtMs = cursorsByTimeMs.floorKey(getCutoffMs(startedAtMs));
+        if (observedAtMs != null) {
+            cursorsByTimeMs.headMap(observedAtMs).clear();
+        }
+        if (lagBoundMs == 0) {
+            return end;
+        }
+        if (observedAtMs == null) {
             return stable;
         }
-        while (!offsetsByTimeMs.isEmpty() && offsetsByTimeMs.firstEntry().getValue() < candidate.getOffset()) {
-            offsetsByTimeMs.pollFirstEntry();
+        ReceiptLogCursor prefixEnd = getCursorAt(observedAtMs);
+        if (page.getNextCursor().isEmpty() && end.getOffset() == prefixEnd.getOffset()) {
+            return prefixEnd;
         }
-        return candidate;
+        // A provider's cursor after the prefix's last receipt may also lie after hidden ones.
+        if (end.getProviderOffset() >= prefixEnd.getOffset()) {
+            return stable;
+        }
+        if (end.getOffset() <= prefixEnd.getOffset()) {
+            return mayFollow(end, stable) ? end : stable;
+        }
+        return end.getProviderOffset() > stable.getOffset()
+                ? end.toBuilder()
+                        .setOffset(end.getProviderOffset())
+                        .clearLastReceiptId()
+                        .build()
+                : stable;
     }
 
-    /** Returns the length of the prefix that is complete for a scan that begins at {@code startedAtMs}. */
-    private long getLength(long startedAtMs) {
-        Map.Entry<Long, Long> entry = lagBoundMs == 0
-                ? offsetsByTimeMs.lastEntry()
-                : offsetsByTimeMs.floorEntry(startedAtMs - lagBoundMs - ReceiptPages.MAX_CACHED_AGE_MS);
-        return entry == null ? 0 : entry.getValue();
+    /** A scan that begins at {@code startedAtMs} sees all receipts that had arrived by the returned time. */
+    private long getCutoffMs(long startedAtMs) {
+        return startedAtMs - lagBoundMs - ReceiptPages.MAX_CACHED_AGE_MS;
+    }
+
+    private ReceiptLogCursor getCursorAt(long timeMs) {
+        Map.Entry<Long, ReceiptLogCursor> entry = cursorsByTimeMs.floorEntry(timeMs);
+        return entry == null ? ReceiptLogCursor.getDefaultInstance() : entry.getValue();
     }
 }
