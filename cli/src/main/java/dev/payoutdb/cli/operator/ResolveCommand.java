@@ -14,6 +14,7 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.Payout;
@@ -144,7 +145,8 @@ final class ResolveCommand extends OperatorCommand {
             if (mismatch.isPresent()) {
                 recordFailure(answer, mismatch.get(), ExitCodes.ATTENTION, terminal);
             } else if (payout.state() != answer.state()) {
-                boolean mayBeRepetition = payout.state() == PayoutState.PENDING
+                boolean mayBeRepetition = (payout.state() == PayoutState.PENDING
+                                || payout.cancellationGroup() == CancellationGroup.STOPPED)
                         && awaitsLostOrders(operator, payout.commit().shard());
                 String refusal = mayBeRepetition ? "" : findRefusal(answer, payout);
                 if (refusal.isEmpty()) {

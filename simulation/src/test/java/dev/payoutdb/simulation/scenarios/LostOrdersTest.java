@@ -22,9 +22,11 @@ import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -134,6 +136,46 @@ class LostOrdersTest extends ForcedScenario {
         assertThat(readPayout(laterKey).getState()).isEqualTo(PayoutState.PENDING);
     }
 
+    private void cancelPayRun() {
+        cancellations.cancelPayRun(0, "run", _ -> {});
+        cluster.runFor(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, PAID, PAID", "false, DECLINED, DECLINED", "true, PAID, CANCELLED"})
+    void resolvesAStoppedPayoutOnlyIfItWasStoppedAfterTheLoss(
+            boolean isCancelledInBackup, PayoutState answer, PayoutState expectedState) {
+        start(1);
+        writeUnsentPayout();
+        PayoutRequest request = createRequest();
+        String key = request.getIdempotencyKey();
+        writeInPayRun(request, "run");
+        if (isCancelledInBackup) {
+            cancelPayRun();
+        }
+        cluster.runFor(3_000);
+        ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));
+        awaitPromotionAfter(cluster::healAll);
+        setBankConnected(true);
+        signOffWithoutResume(0);
+        cancelPayRun();
+
+        operator.resolve(awaitState(key, PayoutState.CANCELLED), answer);
+        cluster.runFor(3_000);
+        cancelPayRun();
+
+        assertThat(readPayout(key).getState()).isEqualTo(expectedState);
+        assertThat(PayoutOutcomes.isOwed(readPayout(key))).isEqualTo(expectedState == PayoutState.DECLINED);
+        // The final audit requires a receipt for every paid or declined payout.
+        if (expectedState == PayoutState.PAID) {
+            bank.addForeignReceipt(request);
+            awaitPayout(key, payout -> !payout.getReceiptId().isEmpty());
+        } else if (expectedState == PayoutState.DECLINED) {
+            operator.resolve(readPayout(key), PayoutState.CANCELLED);
+            awaitState(key, PayoutState.CANCELLED);
+        }
+    }
+
     private Result<WrittenPayout> writeInPayRun(PayoutRequest request, String payRunId) {
         return this.<List<Result<WrittenPayout>>>awaitResult(
                         onResults -> createSession().writePayouts(List.of(request), payRunId, onResults))
@@ -170,11 +212,16 @@ class LostOrdersTest extends ForcedScenario {
 
     /** Restores a backup that lacks a returned replacement, and replays its original in the pay run "run". */
     private PayoutRequest rebuildReplacement(boolean isReissue, String payRunId) {
+        return rebuildReplacement(isReissue, payRunId, () -> {});
+    }
+
+    private PayoutRequest rebuildReplacement(boolean isReissue, String payRunId, Runnable beforeBackup) {
         start(1);
         writeUnsentPayout();
         PayoutRequest original = createRequest();
         writeInPayRun(original, "run");
         cancelPayout(original);
+        beforeBackup.run();
         cluster.runFor(1_000);
         ShardBackup backup = ShardBackup.create(westReplica);
         String key = isReissue ? Reissues.deriveKey(original.getIdempotencyKey()) : "replacement";
@@ -211,9 +258,11 @@ class LostOrdersTest extends ForcedScenario {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun(boolean isCancelledFirst) {
-        PayoutRequest reissue =
-                Reissues.createRequest(readPayout(rebuildReplacement(false, "").getIdempotencyKey()));
+        PayoutRequest replacement = rebuildReplacement(false, "");
+        PayoutRequest reissue = Reissues.createRequest(readPayout(replacement.getIdempotencyKey()));
         if (!isCancelledFirst) {
+            assertError(writeInPayRun(reissue, ""), ErrorCode.INVALID_REQUEST);
+            writeInPayRun(replacement, "");
             write(createSession(), reissue);
         }
 
@@ -225,6 +274,38 @@ class LostOrdersTest extends ForcedScenario {
         } else {
             awaitState(reissue.getIdempotencyKey(), PayoutState.CANCELLED);
         }
+    }
+
+    @Test
+    void reissuesARebuiltReplacementOnlyInItsOwnPayRun() {
+        PayoutRequest replacement = rebuildReplacement(false, "other");
+        PayoutRequest reissue = Reissues.createRequest(readPayout(replacement.getIdempotencyKey()));
+
+        assertError(writeInPayRun(reissue, ""), ErrorCode.INVALID_REQUEST);
+        writeInPayRun(replacement, "other");
+        cancelPayRun();
+        String key = write(createSession(), reissue);
+        resumeOutbox(0);
+
+        assertThat(awaitState(key, PayoutState.PAID).getEvidence().getPayRunId())
+                .isEqualTo("other");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A pay run does not record whether its cancellation preceded the loss",
+            withExceptions = AssertionError.class)
+    void reissuesARebuiltReplacementThatFollowedThePayRunsCancellation() {
+        PayoutRequest replacement = rebuildReplacement(false, "", () -> {
+            writeInPayRun(createRequest(), "run");
+            cancelPayRun();
+            cluster.runFor(3_000);
+        });
+        writeInPayRun(replacement, "");
+        resumeOutbox(0);
+
+        assertThat(writeInPayRun(Reissues.createRequest(readPayout(replacement.getIdempotencyKey())), ""))
+                .isInstanceOf(Result.Success.class);
     }
 
     /** The final audit must expect the same result. */

@@ -316,15 +316,18 @@ final class ResultTransitions {
     void applyResolution(Resolution resolution, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(resolution.getIdempotencyKey());
         if (state.permitsResolution(payout, resolution)) {
-            updateResult(
-                    payout,
-                    stamp,
-                    row -> row.setResolvedAgain(state.usesRulesOfVersion4() && row.hasResolvedBy())
-                            .setState(resolution.getState())
-                            .setResolvedState(resolution.getState())
-                            .setResolvedBy(operator)
-                            .setBankConfirmation(resolution.getBankConfirmation())
-                            .setConflictOpen(false));
+            updateResult(payout, stamp, row -> {
+                if (PayoutRules.isCancelledUnsent(row)) {
+                    // A lost batch had sent the payout, so its pay run's cancellation did not stop it.
+                    row.clearCancelledBy();
+                }
+                row.setResolvedAgain(state.usesRulesOfVersion4() && row.hasResolvedBy())
+                        .setState(resolution.getState())
+                        .setResolvedState(resolution.getState())
+                        .setResolvedBy(operator)
+                        .setBankConfirmation(resolution.getBankConfirmation())
+                        .setConflictOpen(false);
+            });
         }
     }
 

@@ -328,7 +328,15 @@ public final class ShardState implements StateView {
 
     /** Returns whether {@code payout} may look unsent only because its batch and its resolution are lost, and it has no receipt. */
     private boolean mayLackResolution(StoredPayoutOrBuilder payout) {
-        return isCancellable(payout) && ledgers.awaitsLostOrders();
+        return ledgers.awaitsLostOrders() && (isCancellable(payout) || isStoppedSinceLoss(payout));
+    }
+
+    /** The repeated cancellation of a pay run stops a payout that the lost cancellation found uncertain. */
+    private boolean isStoppedSinceLoss(StoredPayoutOrBuilder payout) {
+        return PayoutRules.isCancelledUnsent(payout)
+                && PayoutSummary.create(payout).isStopped()
+                && ledgers.mayBeLostVersion(getVersion(payout))
+                && findIncompleteHistoryCause().isEmpty();
     }
 
     /** Returns the payouts that are still owed, by currency and state. Their gap status is unresolved or unset. */

@@ -110,8 +110,16 @@ public final class PayoutAppender implements StateListener {
         if (!state.getLedgers().mayRepeatLostOrders()
                 || state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
                 || originalPayRunId.isEmpty()
-                || !selectPayRun(submission).isEmpty()) {
+                || !submission.payRunId().isEmpty()) {
             return Optional.empty();
+        }
+        if (!selectPayRun(submission).isEmpty()) {
+            // A payout joins a run only once, and the cancellation of a wrongly guessed run would end the wage.
+            return PayoutRules.isKnownOnlyFromReceipt(original)
+                    ? Optional.of(
+                            "The payout %s was rebuilt from the bank's receipt, which names no pay run. Submit the lost request with replaces of its chain again, and then repeat this request."
+                                    .formatted(original.getEvidence().getIdempotencyKey()))
+                    : Optional.empty();
         }
         return Optional.of(
                 "The pay run %s is cancelled, and the shard has lost the records of whether that stopped this replacement. Until the outbox is resumed, it needs a pay_run_id (--pay-run): that ID if it preceded the cancellation, or another one to pay it."

@@ -249,10 +249,7 @@ class WagePropertyTest {
             } else if (choice < 50) {
                 sendPayout(key);
             } else if (choice < 62) {
-                replacePayout(
-                        key,
-                        Reissues.deriveKey(key),
-                        state.getPayout(key).getEvidence().getPayRunId());
+                replacePayout(key, Reissues.deriveKey(key), "");
             } else if (choice < 68) {
                 // Outside its run, the operator replaces no wage that a corrected file pays.
                 boolean staysInRun =
@@ -343,13 +340,19 @@ class WagePropertyTest {
         }
 
         /** As on a primary, other records may be applied between the check and the new payout. */
-        private void replacePayout(String key, String replacementKey, String joinedPayRunId) {
+        private void replacePayout(String key, String replacementKey, String requestedPayRunId) {
             if (isReissueInFlight
                     || ReplacementRules.findRefusal(state, state.getPayout(key), replacementKey)
-                            .or(() -> ReplacementRules.findPayRunRefusal(state, replacementKey, joinedPayRunId))
+                            .or(() -> ReplacementRules.findPayRunRefusal(state, replacementKey, requestedPayRunId))
                             .isPresent()) {
                 return;
             }
+            String originalPayRunId = state.getPayout(key).getEvidence().getPayRunId();
+            boolean inheritsPayRun = requestedPayRunId.isEmpty()
+                    && !originalPayRunId.isEmpty()
+                    && !Objects.requireNonNull(state.getPayRuns().findPayRun(originalPayRunId))
+                            .hasCancelledBy();
+            String joinedPayRunId = inheritsPayRun ? originalPayRunId : requestedPayRunId;
             isReissueInFlight = true;
             delayedSteps.add(() -> {
                 submitPayout(replacementKey, key, joinedPayRunId);
@@ -467,6 +470,7 @@ class WagePropertyTest {
         private Map<String, StoredPayRun> listPayRuns() {
             return keys.stream()
                     .map(key -> state.getPayout(key).getEvidence().getPayRunId())
+                    .filter(runId -> !runId.isEmpty())
                     .distinct()
                     .collect(Collectors.toMap(
                             runId -> runId,
