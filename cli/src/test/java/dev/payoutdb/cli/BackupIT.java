@@ -91,6 +91,30 @@ class BackupIT extends AbstractCommandTest {
         assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Any rebuilt payout without a run flags every earlier run",
+            withExceptions = AssertionError.class)
+    void doesNotFlagARunThatTheBackupHasWhole() {
+        runSetUp(() -> {
+            startCluster(createOptions().setShardCount(2), "east");
+            runCommand(0, "pay", writePayroll(DESTINATION, "whole"), "--pay-run", "whole", "--wait");
+            // A backup has the position that the follower last reported to the router.
+            await().atMost(TIMEOUT)
+                    .until(() -> client.createOperatorClient().listShards().stream()
+                            .allMatch(shard -> shard.nodes().stream()
+                                            .map(node -> node.appliedPosition())
+                                            .distinct()
+                                            .count()
+                                    == 1));
+            payAndRestoreEarlierBackup();
+        });
+
+        assertThat(client.openSession().openPayRun("whole").getSummary().mayOmitPayouts())
+                .as("may_omit_payouts")
+                .isFalse();
+    }
+
     /** A failure of {@code steps} must not count as the expected one. */
     private static void runSetUp(Executable steps) {
         try {

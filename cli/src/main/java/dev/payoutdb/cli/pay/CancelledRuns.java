@@ -125,7 +125,7 @@ final class CancelledRuns {
                 if (run.mayOmitPayouts() && options.correctedRunIds.contains(runId)) {
                     throw new CommandException(
                             ExitCodes.INVALID_INPUT,
-                            "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing."
+                            "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing. If you have, pay this file without --corrects, which still refuses the too-late rows of an open run."
                                     .formatted(runId));
                 }
             }

@@ -22,6 +22,11 @@ import java.util.stream.Stream;
 
 /** Three real members, in east, west and central, that reach each other through proxies with those sites' delays. */
 final class TestEnsemble implements AutoCloseable {
+    private static final int PORT_BLOCK_SIZE = 50;
+
+    /** Holds the first port of this JVM's block, so that a parallel test JVM takes none of its unbound ports. */
+    private static final ServerSocket PORT_BLOCK_LOCK = reservePortBlock();
+
     static final int EAST = 0;
     static final int WEST = 1;
     static final int CENTRAL = 2;
@@ -105,9 +110,20 @@ final class TestEnsemble implements AutoCloseable {
     }
 
     /** Chooses below the ephemeral range, so that no outgoing connection takes the port of a stopped member. */
+    private static ServerSocket reservePortBlock() {
+        for (int port = 21_000; port < 22_000; port += PORT_BLOCK_SIZE) {
+            try {
+                return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+            } catch (IOException _) {
+                // Another JVM has that block.
+            }
+        }
+        throw new IllegalStateException("No block of ports is free from 21000 to 22000");
+    }
+
     private int findFreePort() {
         while (true) {
-            int port = ThreadLocalRandom.current().nextInt(21_000, 22_000);
+            int port = ThreadLocalRandom.current().nextInt(1, PORT_BLOCK_SIZE) + PORT_BLOCK_LOCK.getLocalPort();
             try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 if (usedPorts.add(port)) {
                     return port;
