@@ -6,10 +6,16 @@
 
 **Cause.** The first ledger now stays open for the whole bound.
 
-**Fix, of the status only.** The primary reports `awaits_first_read`. `status` then shows `receipt_log_unread`, and says how to stop a payout.
+**Fix.** The primary reports `awaits_first_read`, and `status` then shows `receipt_log_unread`. A new shard has sent nothing, so its first read no longer blocks the cancellation of a payout or a run.
+An earlier system's receipt that appears later makes the payout `paid` with an open conflict, and stops its linked replacement, which cannot have been sent yet.
+Write-offs and the reads of manifests still wait, because they rely on the absence of any payment.
 
-**Still open.** The refusal stays, and removing it was not tried. A confirmed cancellation states that the key is unpaid, and the employer then pays a corrected file under new keys.
-Before the bound, a log that hides an earlier system's payment of that key equals an unused one, so such a confirmation could pay twice.
-A stop that is recorded at once and confirmed after the bound would be safe, but needs a new record.
+**Wrong guess.** We first kept the refusal, because a corrected file under new keys pays twice if the log hides an earlier system's payment of a cancelled key.
+But that needs such a payment within the last lag bound, whereas the refusal paid every cancelled payout.
 
-**Tests.** `AssessmentTest.requestsNoSignOffDuringTheFirstRead`. `FirstReadTest.cancelsAPayoutDuringTheFirstLagBound` is expected to fail.
+**Other waits.** A change of bank opens no ledger, and never refused cancellations. After a power cut they are still refused, because the disks may be old copies that lack the payout's batch.
+A pause is accepted then, and the refusal advises it.
+
+**Cost.** The case of the wrong guess. A node of release 0.5.0 would ignore such a cancellation, so it must not apply the log of a later release.
+
+**Tests.** `AssessmentTest.requestsNoSignOffDuringTheFirstRead`, `FirstReadTest.cancelsAPayoutDuringTheFirstLagBound`, and the four tests after it.

@@ -10,6 +10,15 @@
 
 **Still open.** They stay `pending`. Once the valid payouts are paid, every request gets the same status as when the [funds have ended](funds-end-during-isolation.md), and then they must stay `pending`.
 No rule on statuses can satisfy both. It needs a declaration of the bank's error codes.
-Until a refused batch's first lookup, `refusal_unverified` also still gives the configured lag bound, although the bank may state a lower one.
+[Comparing amounts](smaller-payouts-hide-lack-of-funds.md) does not help either, because an idle cluster has no later acceptance to compare with.
 
-**Test.** `BankBehaviorTest.leavesManyRejectedPayoutsOfAnIdleClusterToAnOperator` is expected to fail.
+**They block nothing.** On real processes, 200 valid payouts were submitted 36 to 322 s after the bad ones:
+
+| Release | Bad payouts | Settings | Until the valid ones were paid |
+|---|---|---|---|
+| 0.4.0 | 3, `pending` after 45 s | Defaults | 2.9 s |
+| 0.4.0 | 100, `pending` after 42 s | Defaults | Only 4 were paid after 40 s |
+| 0.5.0 | 100 | The default lag bound | 0.3 to 0.4 s, also just after their resend |
+| 0.5.0 | 200 | 2 shards, 2 requests a second, a lag bound of 2 s | 0.8 to 3.1 s |
+
+**Test.** `BankBehaviorTest.leavesManyRejectedPayoutsOfAnIdleClusterToAnOperator` is expected to fail. `paysLaterPayoutsAtOnceWhileRejectedOnesStayPending` passes.

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
@@ -84,6 +85,8 @@ final class BatchSender {
     /** The send times of the unanswered requests, oldest first. */
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
 
+    private final FundsShortageDetector fundsShortage = new FundsShortageDetector();
+
     private CircuitBreaker breaker;
     private int queuedPayoutCount;
     private long queuedByteCount;
@@ -154,10 +157,15 @@ final class BatchSender {
 
     /** Returns the provider's last error while it rejects the content of every request. */
     Optional<String> findPersistentRejection(long nowMs) {
-        long reportMs = environment.getSetting(Setting.RECEIPT_LAG_BOUND_MS) + REJECTION_REPORT_MS;
-        return rejectedRequestHashes.size() >= MIN_REPORTED_REJECTIONS && nowMs - lastRejectionAtMs < reportMs
+        return rejectedRequestHashes.size() >= MIN_REPORTED_REJECTIONS
+                        && nowMs - lastRejectionAtMs < getMaxResendDelayMs()
                 ? Optional.of(lastRejectionReason)
                 : Optional.empty();
+    }
+
+    private long getMaxResendDelayMs() {
+        long lagBoundMs = provider.findReceiptLagBoundMs().orElse(environment.getSetting(Setting.RECEIPT_LAG_BOUND_MS));
+        return Math.max(lagBoundMs, getLookupDelayMs()) + REJECTION_REPORT_MS;
     }
 
     /** Returns whether a request is overdue, and none has been answered since it was sent. */
@@ -309,6 +317,10 @@ final class BatchSender {
                     lastAnsweredReceipt = receipts.getLast();
                     lastAnsweredSentAtMs = request.sentAtMs();
                     rejectedRequestHashes.clear();
+                    fundsShortage.recordAnswer(
+                            Iterables.concat(Iterables.transform(request.members(), Batch::bodies)),
+                            receipts,
+                            request.sentAtMs());
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
                 }
@@ -363,16 +375,23 @@ final class BatchSender {
             return;
         }
         settleRequest(request);
-        Refusal refusal = Refusal.newBuilder()
+        Refusal.Builder refusal = Refusal.newBuilder()
                 .setLookupDelayMs(getLookupDelayMs())
                 .setConcernsContent(concernsContent)
                 .setControlKey(getLastAnsweredKey())
                 .setRejectedRequestCount(rejectedRequestHashes.size())
-                .setSharesRequest(request.members().size() > 1)
-                .build();
+                .setSharesRequest(request.members().size() > 1);
+        provider.findReceiptLagBoundMs().ifPresent(refusal::setStatedLagBoundMs);
+        if (concernsContent && request.admission().payoutCount() == 1) {
+            // A failover doubles the wait for a resend.
+            refusal.setMayLackFunds(fundsShortage.recordSoleRejection(
+                    request.members().getFirst().bodies().getFirst(),
+                    environment.loop().monotonicMillis(),
+                    2 * getMaxResendDelayMs()));
+        }
         for (Batch batch : request.members()) {
             countPayouts("abandoned_" + reason, batch.getPayoutCount());
-            getTable(batch).refuseWrite(batch.pull().getSequence(), refusal);
+            getTable(batch).refuseWrite(batch.pull().getSequence(), refusal.build());
             pullers.get(batch.pull().shard()).reportUnsentBatch(batch.pull().id());
         }
     }

@@ -10,6 +10,7 @@ import dev.payoutdb.server.gateway.ProviderSource;
 import dev.payoutdb.simulation.runtime.Violation;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +66,11 @@ final class SimulatedProviders implements ProviderSource {
         @Override
         public BankProvider.Limits getLimits() {
             return connection.getLimits();
+        }
+
+        @Override
+        public OptionalLong findReceiptLagBoundMs() {
+            return connection.findReceiptLagBoundMs();
         }
 
         @Override

@@ -12,6 +12,7 @@ import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.World;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -82,6 +83,11 @@ final class BankConnection implements BankProvider {
         readReceipts(() -> bank.readPage(cursor), onResult);
     }
 
+    @Override
+    public OptionalLong findReceiptLagBoundMs() {
+        return bank.findStatedLagBoundMs();
+    }
+
     private void writeRequest(List<PayoutRequest> payouts, Consumer<SubmitResult> onResult) {
         bank.observeSend(gatewayName, payouts);
         BankFaults faults = bank.getFaults();
@@ -96,7 +102,9 @@ final class BankConnection implements BankProvider {
             world.trace().countPath("bank.throttled");
             bank.refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
-        } else if (bank.hasUnacceptablePayout(payouts) || drawIfEnabled(faults.rejectionProbability())) {
+        } else if (bank.hasUnacceptablePayout(payouts)
+                || drawIfEnabled(faults.rejectionProbability())
+                || !bank.debitFunds(payouts)) {
             world.trace().countPath("bank.rejected");
             bank.refuseRequest(payouts, true);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Rejected("HTTP 422", true));

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -65,6 +66,8 @@ public final class SimulatedBank {
     private long lagBoundMs = 1_500;
 
     private long firstFalseRefusalAtNanos = Long.MAX_VALUE;
+    private OptionalLong fundsMinor = OptionalLong.empty();
+    private OptionalLong statedLagBoundMs = OptionalLong.empty();
     private boolean rewritesNames;
     private int inFlightRequestCount;
     private boolean cursorsExpired;
@@ -128,7 +131,13 @@ public final class SimulatedBank {
         unacceptableKeys.add(idempotencyKey);
     }
 
+    /** Makes the bank reject every request whose total exceeds what is left of {@code amountMinor}. */
+    public void setFunds(long amountMinor) {
+        fundsMinor = OptionalLong.of(amountMinor);
+    }
+
     public void acceptAllPayouts() {
+        fundsMinor = OptionalLong.empty();
         unacceptableKeys.clear();
     }
 
@@ -233,6 +242,27 @@ public final class SimulatedBank {
 
     boolean hasUnacceptablePayout(List<PayoutRequest> payouts) {
         return payouts.stream().anyMatch(payout -> unacceptableKeys.contains(payout.getIdempotencyKey()));
+    }
+
+    /** Subtracts the total of {@code payouts} from the funds if they cover it, and returns whether they do. */
+    boolean debitFunds(List<PayoutRequest> payouts) {
+        if (fundsMinor.isEmpty()) {
+            return true;
+        }
+        long remainingMinor = fundsMinor.getAsLong()
+                - payouts.stream().mapToLong(PayoutRequest::getAmountMinor).sum();
+        if (remainingMinor >= 0) {
+            setFunds(remainingMinor);
+        }
+        return remainingMinor >= 0;
+    }
+
+    public void setStatedLagBoundMs(long boundMs) {
+        statedLagBoundMs = OptionalLong.of(boundMs);
+    }
+
+    OptionalLong findStatedLagBoundMs() {
+        return statedLagBoundMs;
     }
 
     /** The bank refuses a request that it has processed only if it shows the receipts within {@code lagBoundMs}. */

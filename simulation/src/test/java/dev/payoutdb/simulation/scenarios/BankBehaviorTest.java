@@ -12,12 +12,17 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bank that refuses, rewrites and returns payouts. */
 class BankBehaviorTest extends Scenario {
+    private static final long WAGE_MINOR = 100_000;
+
     @SeededTest
     void doesNotResendARequestThatTheBankRefusedAfterProcessingIt(long seed) {
         start(seed);
@@ -165,6 +170,97 @@ class BankBehaviorTest extends Scenario {
         awaitReceipts(keys);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 12, 1500", "3, 7, 1500", "1, 12, 60000"})
+    void keepsUnfundedPayoutsPendingWhileTheBankAcceptsSmallerOnes(int shardCount, int wageCount, long lagBoundMs) {
+        start(2, new ClusterConfig().setShardCount(shardCount).set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs));
+        bank.setFunds(4 * WAGE_MINOR + WAGE_MINOR / 2);
+        List<String> keys = writeWageBacklog(wageCount, shardCount);
+
+        for (int index = 0; index < 30; index++) {
+            cluster.runFor(Math.max(4_000, lagBoundMs / 4));
+            writeAmount(index % shardCount, 1);
+        }
+
+        assertPendingUntilFunded(keys, wageCount - 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void keepsUnfundedPayoutsPendingAfterDepositsThatCoverOnlySome(boolean addsWages) {
+        start(2);
+        bank.setFunds(0);
+        List<String> keys = writeWageBacklog(12, 1);
+
+        for (int index = 0; index < 6; index++) {
+            cluster.runFor(25_000);
+            bank.setFunds(WAGE_MINOR);
+            if (addsWages) {
+                writeAmount(0, WAGE_MINOR);
+                cluster.runFor(1_000);
+                writeWageBacklog(3, 1);
+            }
+        }
+        cluster.runFor(60_000);
+
+        assertPendingUntilFunded(keys, 6);
+    }
+
+    @Test
+    void leavesRejectedPayoutsToAnOperatorOnceTheBankAcceptsAsMuch() {
+        start(2);
+        List<String> rejectedKeys = writeWageBacklog(10, 1);
+        rejectedKeys.forEach(bank::rejectPayout);
+        cluster.runFor(60_000);
+        assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
+
+        awaitReceipts(List.of(writeAmount(0, WAGE_MINOR)));
+        cluster.runFor(60_000);
+
+        assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The replies equal those for a bad payout", withExceptions = AssertionError.class)
+    void keepsASingleUnfundedPayoutPending() {
+        runSetUp(() -> start(2));
+        bank.setFunds(4 * WAGE_MINOR);
+        List<String> keys = writeWageBacklog(5, 1);
+        cluster.runFor(60_000);
+
+        assertPendingUntilFunded(keys, 1);
+    }
+
+    private List<String> writeWageBacklog(int wageCount, int shardCount) {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = IntStream.range(0, wageCount)
+                .mapToObj(index -> writeAmount(index % shardCount, WAGE_MINOR))
+                .toList();
+        setBankConnected(true);
+        return keys;
+    }
+
+    private String writeAmount(int shard, long amountMinor) {
+        return write(
+                createSession(),
+                clients.createRequest(shard, shard).toBuilder()
+                        .setCurrency("USD")
+                        .setAmountMinor(amountMinor)
+                        .build());
+    }
+
+    private void assertPendingUntilFunded(List<String> keys, int minUnfundedCount) {
+        List<PayoutState> states = keys.stream()
+                .filter(key -> bank.findReceipt(key) == null)
+                .map(key -> readPayout(key).getState())
+                .toList();
+        bank.acceptAllPayouts();
+        assertThat(states).hasSizeGreaterThanOrEqualTo(minUnfundedCount).containsOnly(PayoutState.PENDING);
+        cluster.runFor(60_000);
+        awaitReceipts(keys);
+    }
+
     @Test
     @ExpectedToFail(value = "The replies equal those after the funds have ended", withExceptions = AssertionError.class)
     void leavesManyRejectedPayoutsOfAnIdleClusterToAnOperator() {
@@ -179,6 +275,21 @@ class BankBehaviorTest extends Scenario {
             bank.acceptAllPayouts();
             cluster.runFor(60_000);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1500", "40, 1500", "40, 300000"})
+    void paysLaterPayoutsAtOnceWhileRejectedOnesStayPending(int rejectedCount, long lagBoundMs) {
+        start(2, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs));
+        writeBacklog(rejectedCount).forEach(bank::rejectPayout);
+        cluster.runFor(lagBoundMs + 20_000);
+
+        List<String> validKeys = writePayouts(20);
+        cluster.runFor(2_000);
+
+        assertThat(validKeys).allMatch(key -> bank.findReceipt(key) != null);
+        bank.acceptAllPayouts();
+        cluster.runFor(lagBoundMs + 20_000);
     }
 
     private List<String> writeBacklog(int payoutCount) {

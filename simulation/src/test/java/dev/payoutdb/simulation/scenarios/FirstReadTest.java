@@ -2,21 +2,27 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first read of a bank's log includes all that another system paid before. The bank fails a test at a second arrival. */
 class FirstReadTest extends Scenario {
@@ -81,7 +87,6 @@ class FirstReadTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "The bank may still hide a payment of the key", withExceptions = AssertionError.class)
     void cancelsAPayoutDuringTheFirstLagBound() {
         createCluster(SEED, createConfig().set(Setting.ASSUME_UNUSED_BANK, 0));
         awaitPromotionAfter(cluster::healAll);
@@ -91,6 +96,106 @@ class FirstReadTest extends Scenario {
         cluster.runFor(2 * LAG_MS);
 
         assertThat(readPayout(key).getState()).isEqualTo(PayoutState.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelsAPayRunDuringTheFirstLagBound(boolean failsOver) {
+        startFirstRead();
+        String key = writeInPayRun("run");
+        if (failsOver) {
+            cluster.runFor(OBSERVATION_MS);
+            awaitPromotionAfter(cluster.getPrimary(0)::crash);
+            cluster.runFor(OBSERVATION_MS);
+        }
+
+        assertThat(cancelPayRun("run")).isPresent();
+
+        List<String> keys = List.of(key, writeInPayRun("run"));
+        assertThat(keys).allMatch(cancelled -> readPayout(cancelled).getState() == PayoutState.CANCELLED);
+        assertThat(getModel().areLedgersSignedOff()).isFalse();
+        assertOnlyANewPayoutIsSent();
+    }
+
+    @Test
+    void stopsTheReplacementOfACancelledPayoutThatAnEarlierSystemPaid() {
+        startFirstRead();
+        PayoutRequest request = createRequest();
+        bank.hideReceipts(request.getIdempotencyKey(), LAG_MS / 2);
+        bank.addForeignReceipt(request);
+        String key = write(createSession(), request);
+        operator.cancelPayout(0, key);
+        String replacementKey = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.CANCELLED)));
+
+        cluster.runFor(2 * LAG_MS);
+
+        assertThat(awaitState(key, PayoutState.PAID).getConflictOpen()).isTrue();
+        assertThat(readPayout(replacementKey).getState()).isEqualTo(PayoutState.CANCELLED);
+        awaitReceipts(List.of(writePayout()));
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+    }
+
+    @Test
+    void cancelsDuringTheLagBoundAfterAChangeOfBank() {
+        startFirstRead();
+        setProvider(TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("second")));
+        cluster.runFor(2 * LAG_MS);
+        setProvider(cluster.getTopology());
+        cluster.runFor(OBSERVATION_MS);
+        PayoutRequest request = createRequest();
+        write(createSession(), request);
+        writeInPayRun("run");
+
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        assertThat(cancelPayRun("run")).isPresent();
+
+        assertOnlyANewPayoutIsSent();
+    }
+
+    /** The disks may be old copies that lack the batch of the payout. */
+    @Test
+    void acceptsAPauseButNoCancellationDuringTheLagBoundAfterAPowerCut() {
+        startFirstRead();
+        PayoutRequest request = createRequest();
+        write(createSession(), request);
+        cluster.runFor(OBSERVATION_MS);
+        cluster.getMachines().forEach(Machine::cutPower);
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(cancelPayout(request)).isEqualTo(Code.NOT_PRIMARY);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(2 * LAG_MS);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        operator.setOutboxPaused(0, false);
+
+        assertOnlyANewPayoutIsSent();
+    }
+
+    private void startFirstRead() {
+        createCluster(SEED, createConfig().set(Setting.ASSUME_UNUSED_BANK, 0));
+        awaitPromotionAfter(cluster::healAll);
+    }
+
+    private String writeInPayRun(String payRunId) {
+        PayoutRequest request = createRequest();
+        this.<List<Result<WrittenPayout>>>awaitResult(
+                onResults -> createSession().writePayouts(List.of(request), payRunId, onResults));
+        return readPayout(request.getIdempotencyKey()).getEvidence().getIdempotencyKey();
+    }
+
+    private Code cancelPayout(PayoutRequest request) {
+        return awaitResult(onResult -> new Cancellations(cluster, operator).cancelPayout(request, onResult));
+    }
+
+    private Optional<StoredPayRun> cancelPayRun(String payRunId) {
+        return awaitResult(onResult -> new Cancellations(cluster, operator).cancelPayRun(0, payRunId, onResult));
+    }
+
+    private void assertOnlyANewPayoutIsSent() {
+        cluster.runFor(2 * LAG_MS);
+        awaitReceipts(List.of(writePayout()));
+        assertThat(bank.getReceipts()).hasSize(1);
     }
 
     @Test

@@ -266,6 +266,22 @@ class RefusalTest extends Scenario {
         awaitState(key, PayoutState.PAID);
     }
 
+    @ParameterizedTest
+    @CsvSource({"300000, 0, false", "1500, 20000, true"})
+    void reportsTheStatedLagBoundBeforeTheFirstLookup(long configuredMs, long statedMs, boolean expectsCondition) {
+        start(2, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, configuredMs));
+        bank.setStatedLagBoundMs(statedMs);
+        bank.overrideLookups(new ReadResult.Failed("timeout"));
+        String key = writeThrottledPayout(0);
+        cluster.runFor(2_000);
+
+        boolean hasCondition = firstPrimary.listConditionCodes().contains("refusal_unverified");
+
+        bank.overrideLookups(null);
+        awaitState(key, PayoutState.PAID);
+        assertThat(hasCondition).isEqualTo(expectsCondition);
+    }
+
     @Test
     void resendsAfterTheLagBoundWithoutALaterRequest() {
         startWithDefaultLagBound(new ClusterConfig());

@@ -85,7 +85,10 @@ public final class PayRunHandler {
             return Optional.empty();
         }
         // Each remaining answer relies on the absence of a batch, a payout or a key.
-        return PayoutActions.findCancellationRefusal(state);
+        return PayoutActions.findCancellationRefusal(state)
+                .or(() -> state.findIncompleteHistoryCause()
+                        .filter(_ -> !request.hasCancel())
+                        .map(PayoutActions::createIncompleteHistoryRefusal));
     }
 
     private PayRunReply.Builder readTotals(String payRunId) {

@@ -105,12 +105,12 @@ final class PayoutActions {
 
     /** Returns the refusal of every cancellation while the log may lack a batch that was sent. */
     static Optional<AdminResult.Builder> findCancellationRefusal(ShardState state) {
-        return state.findIncompleteHistoryCause()
+        return state.findCancellationBlocker()
                 .map(cause ->
                         createIncompleteHistoryRefusal(cause + " To cancel before it sends again, pause the outbox."));
     }
 
-    private static AdminResult.Builder createIncompleteHistoryRefusal(String cause) {
+    static AdminResult.Builder createIncompleteHistoryRefusal(String cause) {
         return AdminResults.create(Code.NOT_PRIMARY, "The shard cannot tell yet which payouts were sent. " + cause);
     }
 

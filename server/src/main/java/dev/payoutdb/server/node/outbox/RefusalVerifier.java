@@ -93,6 +93,9 @@ final class RefusalVerifier {
         /** That of the last complete lookup, and before it that of the settings. */
         long lagBoundMs;
 
+        /** As {@link #lagBoundMs}, but it starts as the bound that the provider stated at the refusal. */
+        long reportedLagBoundMs;
+
         long dueAtMs;
         int failedRoundCount;
         boolean hasStarted;
@@ -104,6 +107,9 @@ final class RefusalVerifier {
             this.observedAtMs = observedAtMs;
             this.lookupDelayMs = lookupDelayMs;
             this.lagBoundMs = lagBoundMs;
+            reportedLagBoundMs = stored.getRefusal().hasStatedLagBoundMs()
+                    ? stored.getRefusal().getStatedLagBoundMs()
+                    : lagBoundMs;
             // The first lookup does not wait for the lag bound, because the provider may state a lower one.
             dueAtMs = observedAtMs + lookupDelayMs;
         }
@@ -115,6 +121,10 @@ final class RefusalVerifier {
         /** Returns the earliest start of a lookup whose missing receipts verify the refusal. */
         long getVisibleAtMs() {
             return observedAtMs + getWaitMs();
+        }
+
+        long getReportedEndMs() {
+            return observedAtMs + Math.max(lookupDelayMs, reportedLagBoundMs);
         }
     }
 
@@ -288,10 +298,10 @@ final class RefusalVerifier {
         }
         long nowMs = context.getMonotonicMs();
         List<Check> waiting = checks.values().stream()
-                .filter(check -> !check.closed && nowMs < check.getVisibleAtMs())
+                .filter(check -> !check.closed && nowMs < check.getReportedEndMs())
                 .toList();
         long remainingMs = waiting.stream()
-                .mapToLong(check -> check.getVisibleAtMs() - nowMs)
+                .mapToLong(check -> check.getReportedEndMs() - nowMs)
                 .max()
                 .orElse(0);
         if (remainingMs >= MIN_REPORTED_WAIT_MS) {
@@ -456,6 +466,7 @@ final class RefusalVerifier {
 
         private void evaluateLookup(Check check, long boundMs) {
             check.lagBoundMs = boundMs;
+            check.reportedLagBoundMs = boundMs;
             if (startedAtMs < check.getVisibleAtMs()) {
                 check.dueAtMs = check.getVisibleAtMs();
             } else if (foundKeys.containsAll(check.controlKeys)) {

@@ -5,7 +5,7 @@ import dev.payoutdb.core.proto.Refusal;
 
 /**
  * Decides the size and the rate of the batches in which rejected payouts are sent again. An outage is a time in which the
- * provider rejects every request, as for a lack of funds. See journal/bugs/unsent-rejected-payouts-block-recovery.md.
+ * provider rejects every request, or may lack funds. See journal/bugs/unsent-rejected-payouts-block-recovery.md.
  */
 public final class RejectionPolicy {
     /** A payout that is rejected this often in a request of its own is left to an operator. */
@@ -63,10 +63,12 @@ public final class RejectionPolicy {
         long firstSolePosition = payoutCount == 1 ? previous.getFirstSoleBatchPosition() : 0;
         boolean wereOthersAccepted = previous.getFirstReturnPosition() > 0
                 && lastAcceptedBatchPosition > Math.max(previous.getFirstReturnPosition(), firstSolePosition);
-        boolean isOutage =
-                refusal.getRejectedRequestCount() >= (wereOthersAccepted ? MAX_OUTAGE_REQUESTS : MIN_OUTAGE_REQUESTS);
+        boolean isOutage = refusal.getMayLackFunds()
+                || refusal.getRejectedRequestCount()
+                        >= (wereOthersAccepted ? MAX_OUTAGE_REQUESTS : MIN_OUTAGE_REQUESTS);
         boolean isSole = payoutCount == 1 && !refusal.getSharesRequest();
-        int earlierCount = payoutCount == 1 ? previous.getSoleRejectionCount() : 0;
+        // The gateway detects a lack of funds only after some rejections, which may have been counted.
+        int earlierCount = payoutCount == 1 && !refusal.getMayLackFunds() ? previous.getSoleRejectionCount() : 0;
         long delayMs = isSole ? MIN_SOLE_RETRY_DELAY_MS << (isOutage ? MAX_SOLE_REJECTIONS - 1 : earlierCount) : 0;
         return refusal.toBuilder()
                 .setLookupDelayMs(Math.max(refusal.getLookupDelayMs(), delayMs))

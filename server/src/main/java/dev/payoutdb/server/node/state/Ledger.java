@@ -20,6 +20,9 @@ public final class Ledger {
     public static final String POSSIBLE_RESTORE_CAUSE =
             "After a restart of its witnesses, the shard first waits for the bank's lag bound, 5 minutes by default, and reads the receipt log. That needs a gateway that reaches the bank, and no operator.";
 
+    static final String FIRST_READ_CAUSE =
+            "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.";
+
     final StoredLedger.Builder row;
     final TotalSet totals;
 
@@ -177,7 +180,7 @@ public final class Ledger {
                             ? "The shard's data is older than the provider's receipt log. A restore epoch is about to start."
                             : EpochStarts.assumesCurrentWitnesses(getStart())
                                     ? POSSIBLE_RESTORE_CAUSE
-                                    : "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.");
+                                    : FIRST_READ_CAUSE);
         }
         if (isForced() && !isFenceConfirmed()) {
             blockers.add(

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard. Everything outside this package only reads it. */
@@ -299,18 +300,31 @@ public final class ShardState implements StateView {
      * the bank's receipts, or they contradict it.
      */
     public Optional<String> findIncompleteHistoryCause() {
+        return findSignOffBlocker(_ -> true);
+    }
+
+    /**
+     * As {@link #findIncompleteHistoryCause}, but only for this cluster's sends. A new shard has made none, so its first read
+     * blocks no cancellation. Earlier releases committed no cancellation during that read, so their records keep their results.
+     */
+    public Optional<String> findCancellationBlocker() {
+        return findSignOffBlocker(blocker -> !blocker.equals(Ledger.FIRST_READ_CAUSE));
+    }
+
+    private Optional<String> findSignOffBlocker(Predicate<String> filter) {
         return ledgers.areAllSignedOff()
                 ? Optional.empty()
                 : ledgers.getOpen().stream()
                         .flatMap(ledger -> ledger.getSignOffBlockers().stream())
+                        .filter(filter)
                         .findFirst();
     }
 
-    /** Returns whether {@code payout} is certain not to have reached the bank, under its own key or a replacement's. */
+    /** Returns whether this cluster is certain not to have sent {@code payout}, under its own key or a replacement's. */
     public boolean isCancellable(StoredPayoutOrBuilder payout) {
         return PayoutRules.isProvenUnsent(payout)
                 && !ledgers.isAccountWithheld(payout.getEvidence().getAccountId())
-                && findIncompleteHistoryCause().isEmpty();
+                && findCancellationBlocker().isEmpty();
     }
 
     /** Returns whether {@code resolution} closes {@code payout}. */

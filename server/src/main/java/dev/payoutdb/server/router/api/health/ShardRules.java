@@ -88,8 +88,8 @@ final class ShardRules {
                 addProblem(
                         shard,
                         "receipt_log_unread",
-                        "Payments and cancellations wait until the new shard has read the bank's log.",
-                        "Wait. To cancel a payout before it is sent, pause the outbox now.");
+                        "Payments wait until the new shard has read the bank's log.",
+                        "Wait. That needs a gateway that reaches the bank, and no operator.");
             } else if (status.getState() == NodeStatus.ShardState.AWAITING_SIGN_OFF) {
                 addProblem(
                         shard,
