@@ -1788,13 +1788,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, role, candidate, site, epoch, applied_position, payout_count, staleness_ms]
+            required: [name, role, candidate, site, epoch, applied_epoch, applied_position, payout_count, staleness_ms]
             properties:
               name: {type: string}
               role: {type: string, enum: [primary, standby, replica, fenced, unreachable]}
               candidate: {type: boolean, description: The node is a candidate for promotion. Its role is `standby` meanwhile.}
               site: {type: string}
               epoch: {$ref: '#/components/schemas/OptionalCount'}
+              applied_epoch: {$ref: '#/components/schemas/OptionalCount'}
               applied_position: {$ref: '#/components/schemas/OptionalCount'}
               payout_count: {$ref: '#/components/schemas/OptionalCount'}
               staleness_ms: {$ref: '#/components/schemas/OptionalCount'}
@@ -1855,6 +1856,10 @@ components:
           minLength: 1
           maxLength: 1000
         witness_group: {type: string, description: 'With `force`, the witness group to install.'}
+        discard_witness_records:
+          description: With `force`, go on although a witness has later records that the target cannot copy. They are lost.
+          type: boolean
+          default: false
     Promotion:
       type: object
       required: [shard, old_epoch, epoch, primary, ledger_id]

@@ -27,3 +27,14 @@ Alone, it loses nothing. The write stays the last only if its process stops. A r
 Not reproduced, on real processes. Under release 0.4.0 a witness got a new name, and was not in use yet. After the upgrade all three were in use, and the shard failed over when east was lost.
 
 The new witness is still empty at the upgrade's restart, so that ledger waits for an operator. A switchover before the upgrade puts the witness to use.
+
+## An upgrade while one witness is down
+
+Nothing was lost, on real processes. Under release 0.4.0 the central witness was killed, more payouts were committed, and the other processes were upgraded.
+The shard then had no primary, as after any restart of all processes: restarted witnesses count only in a seal of all three.
+Once the third started with its old files, the shard committed and readmitted all three without an operator. It committed on that witness after the east one was killed, and then failed over. All 100 payouts were paid once.
+
+## A restarted witness could trust its own disk while a site is down
+
+No safe rule was found for [this stall](bugs/restarted-witness-waits-for-the-third-site.md). A marker on the disk, or an incarnation that the running witness remembers, does not help:
+a copy of the disk from just before a seal has both. Only the missing site can tell that copy from the current disk.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupRetryTest {
     private final AtomicInteger streamCount = new AtomicInteger();
     private volatile Runnable onRequest = () -> {};
+    private volatile boolean hasFreshFollower = true;
 
     @Test
     void refusesADirectoryThatAnotherBackupIsWriting(@TempDir Path directory) throws IOException {
@@ -113,11 +114,36 @@ class BackupRetryTest {
         CommandRun.run("backup", "verify", backup).expectExit(0);
     }
 
+    @Test
+    void failsAfterOneRetryTimeoutWhileNoFollowerIsFresh(@TempDir Path directory) throws IOException {
+        hasFreshFollower = false;
+        Files.writeString(directory.resolve("token"), "secret");
+        HttpServer server = startServer();
+        try {
+            CommandRun run = createBackup(server, directory, "--retry-timeout=1");
+
+            assertThat(run.errorOutput())
+                    .doesNotContain("Attempt 2")
+                    .contains("No follower of shard 0", "The backup is not finished", "--max-staleness");
+            run.expectExit(ExitCodes.UNAVAILABLE);
+        } finally {
+            server.stop(0);
+        }
+        assertThat(directory.resolve("backup/manifest.json")).doesNotExist();
+    }
+
     private void sendReply(HttpExchange exchange) throws IOException {
         onRequest.run();
+        int status = 200;
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         boolean isTruncated = false;
-        if (exchange.getRequestURI().getPath().endsWith("/backup")) {
+        if (exchange.getRequestURI().getPath().endsWith("/backup") && !hasFreshFollower) {
+            status = 503;
+            exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+            body.write("""
+                    {"status": 503, "code": "shard_unavailable", "detail": "No follower of shard 0 is within max_staleness_ms=60000."}
+                    """.getBytes(StandardCharsets.UTF_8));
+        } else if (exchange.getRequestURI().getPath().endsWith("/backup")) {
             SnapshotPage.newBuilder()
                     .addKeys(ByteString.copyFromUtf8("z"))
                     .addValues(StateHeader.newBuilder()
@@ -134,7 +160,7 @@ class BackupRetryTest {
         }
         exchange.getResponseHeaders()
                 .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
-        exchange.sendResponseHeaders(200, body.size());
+        exchange.sendResponseHeaders(status, body.size());
         exchange.getResponseBody().write(body.toByteArray(), 0, isTruncated ? body.size() / 2 : body.size());
         exchange.getResponseBody().flush();
         // With missing bytes this throws, and the server closes the connection.

@@ -47,7 +47,8 @@ public final class OperatorClient {
             @Nullable String target,
             @Nullable Boolean force,
             @Nullable String statement,
-            @Nullable String witnessGroup) {}
+            @Nullable String witnessGroup,
+            @Nullable Boolean discardWitnessRecords) {}
 
     OperatorClient(RequestExecutor executor) {
         this.executor = executor;
@@ -281,7 +282,7 @@ public final class OperatorClient {
     /** Moves the primary role without a gap, to {@code target} or by default to the standby. Outside the preferred site, that pins it. */
     public Promotion switchOver(int shard, long expectedEpoch, @Nullable String target, String reason) {
         return postPromotion(
-                shard, "switchover", new PromotionRequest(expectedEpoch, reason, target, null, null, null));
+                shard, "switchover", new PromotionRequest(expectedEpoch, reason, target, null, null, null, null));
     }
 
     /** Stops the return of the shard's primary role to the preferred site. Failovers still happen. */
@@ -295,7 +296,8 @@ public final class OperatorClient {
 
     /** Promotes a follower without the primary. What it has not received becomes a gap ledger. */
     public Promotion failOver(int shard, long expectedEpoch, @Nullable String target, String reason) {
-        return postPromotion(shard, "failover", new PromotionRequest(expectedEpoch, reason, target, null, null, null));
+        return postPromotion(
+                shard, "failover", new PromotionRequest(expectedEpoch, reason, target, null, null, null, null));
     }
 
     /**
@@ -311,8 +313,29 @@ public final class OperatorClient {
             String reason,
             String statement,
             @Nullable String witnessGroup) {
+        return forceFailover(shard, expectedEpoch, target, reason, statement, witnessGroup, false);
+    }
+
+    /** With {@code discardWitnessRecords}, it goes on although a witness has later records that the target cannot copy. */
+    public Promotion forceFailover(
+            int shard,
+            long expectedEpoch,
+            @Nullable String target,
+            String reason,
+            String statement,
+            @Nullable String witnessGroup,
+            boolean discardWitnessRecords) {
         return postPromotion(
-                shard, "failover", new PromotionRequest(expectedEpoch, reason, target, true, statement, witnessGroup));
+                shard,
+                "failover",
+                new PromotionRequest(
+                        expectedEpoch,
+                        reason,
+                        target,
+                        true,
+                        statement,
+                        witnessGroup,
+                        discardWitnessRecords ? true : null));
     }
 
     /** Lists the bank's receipts that no batch explains, by shard and in the order found. */

@@ -130,11 +130,23 @@ public final class BackupCommand {
             return manifest;
         }
 
+        /** The client has already retried for the retry timeout, so a failure is final. */
+        private InputStream openShard(OperatorClient operator, int shard) {
+            try {
+                return operator.openBackup(shard, Duration.ofSeconds(maxStalenessSeconds));
+            } catch (UnavailableException e) {
+                throw new CommandException(
+                        ExitCodes.UNAVAILABLE,
+                        "The backup is not finished, because shard %d cannot be read (%s). See payoutdb status --nodes. If its followers lag, wait for them or raise --max-staleness."
+                                .formatted(shard, e.getMessage()));
+            }
+        }
+
         /** A copy that breaks off, as when its follower dies, starts again from the first row. */
         private CopiedShard copyShard(OperatorClient operator, int shard, BackupDirectory backup, RateLimiter limiter)
                 throws InterruptedException {
             for (int attempt = 1; ; attempt++) {
-                try (InputStream rows = operator.openBackup(shard, Duration.ofSeconds(maxStalenessSeconds))) {
+                try (InputStream rows = openShard(operator, shard)) {
                     backup.writeShard(shard, rows, limiter);
                     StateHeader header = backup.readHeader(shard);
                     return new CopiedShard(header.getClusterId(), backup.describeShard(shard, header));

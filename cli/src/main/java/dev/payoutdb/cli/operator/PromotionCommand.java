@@ -95,6 +95,7 @@ public abstract class PromotionCommand extends OperatorCommand {
                 .max(Comparator.comparing((Shard.Node node) -> shard.primary() != null
                                 && node.name().equals(shard.standby())
                                 && node.stalenessMs() != null)
+                        .thenComparingLong(node -> requireNonNullElse(node.appliedEpoch(), 0L))
                         .thenComparingLong(node -> requireNonNullElse(node.appliedPosition(), 0L)))
                 .orElseThrow(() -> new CommandException(
                         ExitCodes.REFUSED,
@@ -174,6 +175,12 @@ public abstract class PromotionCommand extends OperatorCommand {
             @Option(names = "--witness-group", paramLabel = "G", description = "The witness group to install.")
             @Nullable
             String witnessGroup;
+
+            @Option(
+                    names = "--discard-witness-records",
+                    description =
+                            "Go on although a witness has later records that the target cannot copy. They are lost.")
+            boolean discardsWitnessRecords;
         }
 
         @Override
@@ -215,7 +222,8 @@ public abstract class PromotionCommand extends OperatorCommand {
                             plan.target().name(),
                             reason.text,
                             forceOptions.statement,
-                            forceOptions.witnessGroup);
+                            forceOptions.witnessGroup,
+                            forceOptions.discardsWitnessRecords);
         }
     }
 }

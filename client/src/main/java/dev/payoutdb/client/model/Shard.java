@@ -40,7 +40,12 @@ public record Shard(
             @Nullable Attribution pinnedBy,
             @Nullable String returnBlocker) {}
 
-    /** A copy of the shard. */
+    /**
+     * A copy of the shard.
+     *
+     * @param epoch the newest epoch that it has heard of
+     * @param appliedEpoch the epoch of the record at {@code appliedPosition}
+     */
     public record Node(
             String name,
             String role,
@@ -49,7 +54,20 @@ public record Shard(
             @Nullable Long epoch,
             @Nullable Long appliedPosition,
             @Nullable Long payoutCount,
-            @Nullable Long stalenessMs) {}
+            @Nullable Long stalenessMs,
+            @Nullable Long appliedEpoch) {
+        public Node(
+                String name,
+                String role,
+                boolean candidate,
+                String site,
+                @Nullable Long epoch,
+                @Nullable Long appliedPosition,
+                @Nullable Long payoutCount,
+                @Nullable Long stalenessMs) {
+            this(name, role, candidate, site, epoch, appliedPosition, payoutCount, stalenessMs, null);
+        }
+    }
 
     /** A witness as the primary sees it. */
     public record Witness(

@@ -386,12 +386,13 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     Code.NOT_FOUND,
                     "The topology has no witness_group=%s.".formatted(request.getWitnessGroup()));
         } else if (!AdminResults.refuseOtherEpoch(context, router, envelope, request, epoch)) {
-            detector.requestPromotion(
-                    request.getForce()
-                            ? new PromotionPlan(
-                                    PromotionCause.FORCED_FAILOVER, request.getAttribution(), request.getWitnessGroup())
-                            : new PromotionPlan(PromotionCause.OPERATOR_FAILOVER, request.getAttribution(), ""),
-                    epoch);
+            PromotionPlan plan = PromotionPlan.createFailover(request);
+            Optional<String> refusal = detector.findForcedRefusal(plan);
+            if (refusal.isPresent()) {
+                AdminResults.reply(context, router, envelope, Code.PRECONDITION_FAILED, refusal.get());
+                return;
+            }
+            detector.requestPromotion(plan, epoch);
             AdminResults.reply(context, router, envelope, Code.OK, "");
         }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
@@ -230,7 +231,7 @@ public final class Witness {
             case RECORDER_PROBE, GRANT_REQUEST, GRANT_QUERY -> messenger.send(peer, recorder.handleRequest(envelope));
             default -> {
                 WitnessShard shard = shards.get(envelope.getShard());
-                if (serving && shard != null) {
+                if (shard != null && (serving || isUnfencedLogRead(envelope))) {
                     // A coordinator may have sent a seal for the candidate, which gets the reply.
                     receiveForShard(
                             shard,
@@ -239,6 +240,13 @@ public final class Witness {
                 }
             }
         }
+    }
+
+    /** These reads rely on no promise. A witness that restarts after the loss of its peers never serves, but has records. */
+    private static boolean isUnfencedLogRead(Envelope envelope) {
+        ChunkRead read = envelope.getChunkRead();
+        return envelope.getWitnessQuery().getLogOnly()
+                || (envelope.hasChunkRead() && !read.hasGrant() && read.getContent() == ChunkRead.Content.RECORDS);
     }
 
     private History getHistory(int shard) {
@@ -301,7 +309,8 @@ public final class Witness {
                             .setWitnessStatus(shard.getStatus().toBuilder()
                                     .setHeartbeats(heartbeats.computeStatistics(query.getShard())))));
         } else {
-            messenger.send(peer, Protos.createReply(query).setWitnessStatus(shard.getStatus()));
+            WitnessStatus status = query.getWitnessQuery().getLogOnly() ? shard.getLogStatus() : shard.getStatus();
+            messenger.send(peer, Protos.createReply(query).setWitnessStatus(status));
         }
     }
 

@@ -237,6 +237,14 @@ final class WitnessShard {
                 .build();
     }
 
+    /** Returns the part of the status that is valid before the epochs are adopted. */
+    WitnessStatus getLogStatus() {
+        return WitnessStatus.newBuilder()
+                .setLog(storage.getReadableSummary())
+                .setForcedEpoch(storage.getMetadata().getForcedEpoch())
+                .build();
+    }
+
     void receiveSeal(Seal seal, Consumer<WitnessStatus> reply) {
         if (acceptGrant(seal.getGrant())) {
             liveness.recordSeal(seal.getProgress());

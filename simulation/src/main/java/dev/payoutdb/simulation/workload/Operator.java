@@ -143,9 +143,17 @@ public final class Operator {
     }
 
     public void forceFailover(Machine node, String witnessGroup) {
+        forceFailover(node, witnessGroup, false);
+    }
+
+    public void forceFailover(Machine node, String witnessGroup, boolean discardsWitnessRecords) {
         cluster.getWorld().trace().recordEvent("request.forced-failover", node.getName());
         sendFailover(
-                node, createPromotion(node.getSpec().shard()).setForce(true).setWitnessGroup(witnessGroup));
+                node,
+                createPromotion(node.getSpec().shard())
+                        .setForce(true)
+                        .setWitnessGroup(witnessGroup)
+                        .setDiscardWitnessRecords(discardsWitnessRecords));
     }
 
     public void declareSite(Site site, boolean lost) {

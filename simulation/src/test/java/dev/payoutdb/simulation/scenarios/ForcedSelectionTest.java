@@ -10,6 +10,8 @@ import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced failover discards no log that it can reach, and deposes no primary that followed its request. */
 class ForcedSelectionTest extends ForcedScenario {
@@ -49,6 +51,129 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @SeededTest
+    void copiesFromASurvivingWitnessThatHasRestarted(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        restart(survivor);
+        cluster.runFor(5_000);
+        assertThat(survivor.isServingWitness()).isFalse();
+
+        forceFailover();
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void copiesFromASurvivingWitnessThatAnswersLate(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        cluster.runFor(5_000);
+        PacketFilter delay = network.holdPackets(packet -> packet.involves(survivor.getName()));
+
+        awaitPromotionAfter(() -> {
+            operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+            cluster.runFor(6_000);
+            delay.remove();
+        });
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void discardsASilentSurvivingWitnessOnlyOnRequest(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        cluster.runFor(5_000);
+        survivor.destroy();
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        cluster.runFor(30_000);
+
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        setBankConnected(true);
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void waitsForTheNodeThatContinuesIntoATrimmedWitness(long seed) {
+        trimWitnessPastStandby(seed);
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        assertNoPromotion();
+
+        westReplica.start();
+        cluster.runFor(2_000);
+        awaitPromotionAfter(() -> operator.forceFailover(westReplica, SPARE_WITNESS_GROUP));
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void discardsATrimmedWitnessOnRequest(long seed) {
+        trimWitnessPastStandby(seed);
+
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+
+        setBankConnected(true);
+        confirmAndSignOff();
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Records that follow a lost part of the log cannot be applied",
+            withExceptions = AssertionError.class)
+    void recoversThePayoutsOfATrimmedWitnessWithoutTheRecordsBeforeThem() {
+        trimWitnessPastStandby(2);
+
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        setBankConnected(true);
+        confirmAndSignOff();
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+    }
+
+    @SeededTest
+    void promotesNoDivergedTargetOverTheLaterHistoryOfAWitness(long seed) {
+        startWithOneRegion(seed, 1);
+        network.dropPackets(packet ->
+                packet.isReplication() && getMachine(packet.destination()).getSite() == Site.WEST);
+        awaitReceipts(writePayouts(20));
+        cluster.runFor(1_000);
+        cluster.getMachines(Site.EAST).forEach(Machine::cutPower);
+        network.removeAllFilters();
+        forceFailover();
+        confirmAndSignOff();
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        standby.crash();
+        westReplica.crash();
+        cluster.runFor(3_000);
+        eastReplica.start();
+        cluster.runFor(3_000);
+
+        operator.forceFailover(eastReplica, SPARE_WITNESS_GROUP);
+        assertNoPromotion();
+
+        setBankConnected(true);
+        awaitPromotionAfter(cluster::healAll);
+        assertThat(getNewestLedger().isForced()).isFalse();
+        awaitReceipts(List.of(key));
+    }
+
+    /** Leaves the standby, and one witness that has {@link #witnessedKey}. The stopped west replica has the records between them. */
+    private void trimWitnessPastStandby(long seed) {
+        start(seed, createEagerTrimming().setOneRegionWitnesses());
+        standby.crash();
+        writePayouts(3);
+        cluster.runFor(10_000);
+        westReplica.crash();
+        keepPayoutAtOneWitness();
+        standby.start();
+        cluster.runFor(3_000);
+    }
+
+    @SeededTest
     void copiesFromTheOldGroupAfterAnUnfinishedForcedCandidacy(long seed) {
         keepPayoutAtOneWitness(seed);
         cluster.runFor(3_000);
@@ -84,6 +209,10 @@ class ForcedSelectionTest extends ForcedScenario {
     /** Returns the only machine that still has the unsent payout {@link #witnessedKey}. */
     private Machine keepPayoutAtOneWitness(long seed) {
         startWithOneRegion(seed, 1);
+        return keepPayoutAtOneWitness();
+    }
+
+    private Machine keepPayoutAtOneWitness() {
         setBankConnected(false);
         stallReplication();
         cluster.runFor(1_000);

@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -45,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
 
+    /** How long a forced candidacy waits for a surviving witness. A router waits 30 s for the promotion. */
+    private static final long SURVIVOR_TIMEOUT_MS = 20_000;
+
     /**
      * What the failure detector knew.
      *
@@ -54,6 +58,8 @@ public final class Candidacy {
      * @param offeredEpoch in a switchover, the epoch whose primary offered its role
      * @param epochStart the epoch start, so far without its replay position
      * @param survey the latest statuses of the witnesses, by name
+     * @param survivors the last statuses of the witnesses that have outlived the primary, by name
+     * @param discardsWitnessRecords see {@link PromotionPlan}
      * @param grantTimeout shared by this node's candidacies
      */
     public record Inputs(
@@ -63,6 +69,8 @@ public final class Candidacy {
             long offeredEpoch,
             EpochStart epochStart,
             Map<String, WitnessStatus> survey,
+            Map<String, WitnessStatus> survivors,
+            boolean discardsWitnessRecords,
             GrantTimeout grantTimeout) {}
 
     private final ShardContext context;
@@ -184,7 +192,8 @@ public final class Candidacy {
         recordProgress();
         sendSeals();
         if (isForced()) {
-            scope.schedule(Recovery.FORCED_SURVEY_MS, this::selectReachableLog);
+            long deadlineMs = context.getMonotonicMs() + SURVIVOR_TIMEOUT_MS;
+            scope.schedule(Recovery.FORCED_SURVEY_MS, () -> selectReachableLog(deadlineMs));
         }
     }
 
@@ -267,42 +276,43 @@ public final class Candidacy {
         for (String witness : context.getProcessNames(ProcessKind.WITNESS)) {
             scope.request(
                     witness,
-                    context.createMessage().setWitnessQuery(WitnessQuery.getDefaultInstance()),
-                    Recovery.FORCED_SURVEY_MS,
+                    context.createMessage()
+                            .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
+                    SURVIVOR_TIMEOUT_MS,
                     reply -> unsealedStatuses.put(witness, reply.getWitnessStatus()),
                     () -> {});
         }
     }
 
-    /** Without a seal quorum, takes the most advanced reachable log that continues this node's committed log. */
-    private void selectReachableLog() {
+    /** Without a seal quorum, copies the reachable log. It waits until {@code deadlineMs} for a silent witness that has more. */
+    private void selectReachableLog(long deadlineMs) {
         List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
         sources.forEach(source -> unsealedStatuses.remove(source.name()));
-        unsealedStatuses.forEach((witness, status) -> {
-            if (SealQuorum.isCurrent(status, context.getState().getLedgers().getForcedEpoch())) {
-                sources.add(CopyPlan.Source.createUnfenced(witness, status.getLog()));
-            }
-        });
+        sources.addAll(ForcedSelection.listSources(context, unsealedStatuses));
         nodeLogs.forEach((node, log) -> sources.add(CopyPlan.Source.createUnfenced(node, log)));
-        LogSummary ownLog = context.getLog().getSummary();
-        List<LogSummary> logs = sources.stream().map(CopyPlan.Source::log).toList();
-        LogSummary selected = logs.stream()
-                .map(log -> SealQuorum.extendBackward(log, logs))
-                .filter(log -> LogSummaries.contains(log, context.getCommitted())
-                        && LogSummaries.BY_END.compare(log, ownLog) > 0)
-                .max(LogSummaries.BY_END)
-                .orElse(ownLog);
+        ForcedSelection selection = new ForcedSelection(context, sources);
         for (Map.Entry<String, LogSummary> entry : nodeLogs.entrySet()) {
-            LogSummary log = entry.getValue();
-            if (log.getBase().getPosition() > selected.getEndPosition()
-                    && LogSummaries.BY_END.compare(log, selected) > 0) {
+            if (selection.omitsRecordsOf(entry.getValue())) {
                 failCandidacy(
                         "node=%s has records through position=%d, which this node cannot copy. Force the failover to that node"
-                                .formatted(entry.getKey(), log.getEndPosition()));
+                                .formatted(entry.getKey(), entry.getValue().getEndPosition()));
                 return;
             }
         }
-        copyGap(selected, sources);
+        Map<String, WitnessStatus> statuses = new TreeMap<>(unsealedStatuses);
+        statuses.putAll(sealed);
+        boolean haveSurvivorsAnswered =
+                statuses.keySet().containsAll(inputs.survivors().keySet());
+        inputs.survivors().forEach(statuses::putIfAbsent);
+        Optional<String> omission = selection.describeOmittedWitness(statuses);
+        if (omission.isEmpty() || inputs.discardsWitnessRecords()) {
+            copyGap(selection.getLog(), sources);
+        } else if (haveSurvivorsAnswered || context.getMonotonicMs() >= deadlineMs) {
+            failCandidacy(omission.get());
+        } else {
+            recordProgress();
+            scope.schedule(Recovery.RESEND_INTERVAL_MS, () -> selectReachableLog(deadlineMs));
+        }
     }
 
     private void copyGap(LogSummary selected, List<CopyPlan.Source> sources) {

@@ -22,6 +22,7 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,19 @@ public final class FailureDetector {
         pollIfSuspected();
     }
 
+    /**
+     * Returns why a forced {@code plan} would lose the records of a witness that answers. The candidacy checks that too, but only
+     * after it has taken a forced epoch, which rules out an ordinary failover.
+     */
+    public Optional<String> findForcedRefusal(PromotionPlan plan) {
+        if (!plan.isForced() || plan.discardsWitnessRecords()) {
+            return Optional.empty();
+        }
+        Map<String, WitnessStatus> statuses = survey.getStatusesByWitness();
+        return new ForcedSelection(context, ForcedSelection.listSources(context, statuses))
+                .describeOmittedWitness(statuses);
+    }
+
     /** Returns whether this node must catch up from a peer before it can start a candidacy. */
     public boolean isBehindEvidence() {
         return behindEvidence;
@@ -215,6 +229,10 @@ public final class FailureDetector {
             survey.poll();
         } else {
             behindEvidence = false;
+            if (host.isFollower() && context.getMonotonicMs() >= notBeforeMs + REQUEST_LIFETIME_MS) {
+                // The primary is back. After a failed candidacy, a follower only needs time to suspect it again.
+                survey.clearSurvivors();
+            }
             catchUp.stop();
         }
     }
@@ -444,6 +462,8 @@ public final class FailureDetector {
                 plan.cause() == PromotionCause.SWITCHOVER ? requestedEpoch : 0,
                 restores.addRestore(start.build(), plan),
                 survey.getStatusesByWitness(),
+                survey.getSurvivors(host.getKnownEpoch()),
+                plan.discardsWitnessRecords(),
                 grantTimeout);
     }
 }

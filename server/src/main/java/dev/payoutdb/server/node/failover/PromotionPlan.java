@@ -2,18 +2,33 @@ package dev.payoutdb.server.node.failover;
 
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.PromotionTrigger;
 
 /**
  * Why a node starts a candidacy.
  *
  * @param witnessGroup for a forced failover, the group to install, or empty for the present one
+ * @param discardsWitnessRecords whether a forced failover goes on although a witness has later records that it cannot copy
  */
 public record PromotionPlan(
-        PromotionCause cause, PromotionTrigger trigger, Attribution attribution, String witnessGroup) {
+        PromotionCause cause,
+        PromotionTrigger trigger,
+        Attribution attribution,
+        String witnessGroup,
+        boolean discardsWitnessRecords) {
+    public PromotionPlan(PromotionCause cause, PromotionTrigger trigger, Attribution attribution, String witnessGroup) {
+        this(cause, trigger, attribution, witnessGroup, false);
+    }
+
     /** Creates the plan for an operator's request. */
-    public PromotionPlan(PromotionCause cause, Attribution attribution, String witnessGroup) {
-        this(cause, PromotionTrigger.OPERATOR_REQUEST, attribution, witnessGroup);
+    public static PromotionPlan createFailover(PromotionRequest request) {
+        return new PromotionPlan(
+                request.getForce() ? PromotionCause.FORCED_FAILOVER : PromotionCause.OPERATOR_FAILOVER,
+                PromotionTrigger.OPERATOR_REQUEST,
+                request.getAttribution(),
+                request.getForce() ? request.getWitnessGroup() : "",
+                request.getDiscardWitnessRecords());
     }
 
     public static PromotionPlan createAutomatic(PromotionCause cause) {

@@ -35,12 +35,16 @@ final class Survey {
 
     private static final long NODE_REPORT_MAX_AGE_MS = 2_000;
 
+    /** A witness that reports this much silence has not failed together with the primary. */
+    private static final long SURVIVOR_SILENCE_MS = 3_000;
+
     private record Observation(WitnessStatus status, long askedAtMs, long receivedAtMs) {}
 
     private final ShardContext context;
     private final Scope scope;
     private final Runnable onAnswer;
     private final Map<String, Observation> observations = new TreeMap<>();
+    private final Map<String, WitnessStatus> survivors = new TreeMap<>();
     private final Map<String, Cancellable> timedQueries = new TreeMap<>();
     private ShardRecord shardRecord = ShardRecord.getDefaultInstance();
     private long coordinatorAskedAtMs = ShardContext.NEVER_MS;
@@ -129,12 +133,26 @@ final class Survey {
     }
 
     void observeStatus(String witness, WitnessStatus status, long askedAtMs) {
+        if (status.getSilenceMs() >= SURVIVOR_SILENCE_MS) {
+            survivors.put(witness, status);
+        }
         if (context.getWitnesses(shardRecord.getWitnessGroup()).contains(witness)) {
             observations.merge(
                     witness,
                     new Observation(status, askedAtMs, context.getMonotonicMs()),
                     (old, latest) -> old.askedAtMs() > latest.askedAtMs() ? old : latest);
         }
+    }
+
+    /** Returns the last statuses, however old, of the witnesses that have outlived the primary of {@code epoch} or a later one. */
+    Map<String, WitnessStatus> getSurvivors(long epoch) {
+        Map<String, WitnessStatus> statuses = new TreeMap<>(survivors);
+        statuses.values().removeIf(status -> status.getPromise().getEpoch() < epoch);
+        return statuses;
+    }
+
+    void clearSurvivors() {
+        survivors.clear();
     }
 
     /** Tells the witnesses that this process has outlived its {@code epoch}. */

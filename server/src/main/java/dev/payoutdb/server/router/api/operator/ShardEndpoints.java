@@ -30,8 +30,8 @@ public final class ShardEndpoints {
     private static final long PROMOTION_POLL_INTERVAL_MS = 25;
     private static final String LIST_NAME = "shards";
     private static final List<String> SWITCHOVER_FIELDS = List.of("expected_epoch", "reason", "target");
-    private static final List<String> FAILOVER_FIELDS =
-            List.of("expected_epoch", "reason", "target", "force", "statement", "witness_group");
+    private static final List<String> FAILOVER_FIELDS = List.of(
+            "expected_epoch", "reason", "target", "force", "statement", "witness_group", "discard_witness_records");
 
     private final AdminClient client;
     private final Router router;
@@ -170,6 +170,8 @@ public final class ShardEndpoints {
             parseForce(request, promotion);
         } else if (request.hasField("statement") || request.hasField("witness_group")) {
             throw Problem.createInvalidField("force", "must be true to use statement or witness_group");
+        } else if (request.getBoolean("discard_witness_records")) {
+            throw Problem.createInvalidField("force", "must be true to use discard_witness_records");
         }
         // The target checks the epoch too, but a lagging target may not know the newest one.
         long epoch = getView(shard).getEpoch();
@@ -185,6 +187,7 @@ public final class ShardEndpoints {
     private void parseForce(OperatorRequest request, PromotionRequest.Builder promotion) {
         promotion
                 .setForce(true)
+                .setDiscardWitnessRecords(request.getBoolean("discard_witness_records"))
                 .getAttributionBuilder()
                 .setReason(request.getText("reason") + "\nStatement: " + request.getText("statement"));
         if (request.hasField("witness_group")) {
@@ -239,8 +242,9 @@ public final class ShardEndpoints {
                 client.delay(PROMOTION_POLL_INTERVAL_MS)
                         .onSuccess(_ -> pollPromotion(shard, oldEpoch, deadlineMs, promise));
             } else {
-                String detail = "Shard %d reported no promotion within %d ms. It may still complete."
-                        .formatted(shard, PROMOTION_TIMEOUT_MS);
+                String detail =
+                        "Shard %d reported no promotion within %d ms. It may still complete. If the target has given up, its log has the cause."
+                                .formatted(shard, PROMOTION_TIMEOUT_MS);
                 promise.fail(new Problem(ProblemCode.SHARD_UNAVAILABLE, detail)
                         .setUnavailableShard(shard)
                         .markOutcomeUnknown());

@@ -191,6 +191,7 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         json.writeBooleanField("candidate", isCandidate(node));
         json.writeStringField("site", node.process().site());
         writeOptionalNumber(json, "epoch", known, status.getEpoch());
+        writeOptionalNumber(json, "applied_epoch", known, status.getApplied().getEpoch());
         writeOptionalNumber(json, "applied_position", known, status.getApplied().getPosition());
         writeOptionalNumber(json, "payout_count", known, status.getAppliedPayoutCount());
         writeOptionalNumber(json, "staleness_ms", node.reachable() && status.hasStalenessMs(), status.getStalenessMs());
