@@ -41,6 +41,7 @@ final class ReceiptLogPage {
     private final List<RoutedReceipt> receipts;
     private final ReceiptLogCursor end;
     private final boolean last;
+    private final long keylessCount;
 
     /**
      * Routes the {@code receipts} that a read at {@code start} returned.
@@ -60,9 +61,15 @@ final class ReceiptLogPage {
         boolean repeatsCursor = resumeCursor.equals(start.getProviderCursor());
         long endOffset = start.getProviderOffset() + receipts.size();
         last = isLast || repeatsCursor;
+        keylessCount = start.getProviderKeylessCount()
+                + receipts.stream()
+                        .filter(receipt -> receipt.getIdempotencyKey().isEmpty()
+                                && receipt.getReturnedReceiptId().isEmpty())
+                        .count();
         end = ReceiptLogCursor.newBuilder()
                 .setProviderCursor(resumeCursor)
                 .setProviderOffset(repeatsCursor ? start.getProviderOffset() : endOffset)
+                .setProviderKeylessCount(repeatsCursor ? start.getProviderKeylessCount() : keylessCount)
                 .setOffset(endOffset)
                 .setLastReceiptId(
                         receipts.isEmpty()
@@ -73,6 +80,11 @@ final class ReceiptLogPage {
 
     ReceiptLogCursor getEnd() {
         return end;
+    }
+
+    /** Returns the number of entries without a key from the log's start through this page. A return is no arrival, and does not count. */
+    long getKeylessCount() {
+        return keylessCount;
     }
 
     boolean isLast() {

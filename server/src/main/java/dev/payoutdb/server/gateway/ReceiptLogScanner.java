@@ -280,6 +280,7 @@ final class ReceiptLogScanner {
             receipts.writeBytes(
                     page.encodeReceipts(page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read()));
             cursor = page.getEnd();
+            reply.setKeylessCount(page.getKeylessCount());
             isLastPage = page.isLast();
             isEnd = isLastPage || hasEndReceipt(page, waiting);
             nextPage = isEnd ? Optional.empty() : findPage(waiting, cursor);

@@ -98,7 +98,8 @@ final class PayoutAudit {
             return;
         }
         String expectedKey = isKeyUnreadable ? "" : key;
-        String expectedPrefix = "receipt_id=%s is invalid".formatted(receipt.getReceiptId());
+        String expectedPrefix =
+                "receipt_id=%s is invalid".formatted(cluster.getBank().getLoggedReceiptId(receipt));
         for (LedgerModel ledger : model.getLedgers().values()) {
             verify(
                     !ledger.isForced()

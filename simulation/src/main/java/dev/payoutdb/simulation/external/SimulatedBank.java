@@ -47,6 +47,7 @@ public final class SimulatedBank {
     private final Set<String> lostKeys = new HashSet<>();
     private final Set<String> invalidReceiptKeys = new HashSet<>();
     private final Set<String> unreadableKeys = new HashSet<>();
+    private final Set<String> keysWithoutReceiptId = new HashSet<>();
     /** The {@code replaces} of each replacement that a gateway has written, also in a lost request. */
     private final Map<String, String> replacedKeyByKey = new HashMap<>();
     /** The keys that an arrival replaces, directly or through a chain. */
@@ -298,6 +299,16 @@ public final class SimulatedBank {
         unreadableKeys.add(idempotencyKey);
     }
 
+    /** As {@link #invalidateReceiptAndKey}, and the receipt has no ID either. */
+    public void invalidateReceiptKeyAndId(String idempotencyKey) {
+        invalidateReceiptAndKey(idempotencyKey);
+        keysWithoutReceiptId.add(idempotencyKey);
+    }
+
+    public String getLoggedReceiptId(Receipt receipt) {
+        return keysWithoutReceiptId.contains(receipt.getIdempotencyKey()) ? "" : receipt.getReceiptId();
+    }
+
     public boolean isKeyUnreadable(String idempotencyKey) {
         return unreadableKeys.contains(idempotencyKey);
     }
@@ -433,7 +444,7 @@ public final class SimulatedBank {
         return isReceiptInvalid(receipt.getIdempotencyKey())
                 ? BankProvider.createInvalidReceipt(
                                 isKeyUnreadable(receipt.getIdempotencyKey()) ? "" : receipt.getIdempotencyKey(),
-                                receipt.getReceiptId(),
+                                getLoggedReceiptId(receipt),
                                 !getReplacedKey(receipt).isEmpty(),
                                 "amount_minor must be positive")
                         .toBuilder()

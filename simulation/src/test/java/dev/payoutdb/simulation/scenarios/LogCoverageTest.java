@@ -17,6 +17,7 @@ import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -136,6 +137,53 @@ class LogCoverageTest extends ForcedScenario {
 
         awaitSignOff();
         assertThat(getNewestLedger().getStart().getCause()).isNotEqualTo(PromotionCause.RESTORE);
+    }
+
+    private void addKeylessEntries(int entryCount, boolean hasReceiptId) {
+        for (int index = 0; index < entryCount; index++) {
+            PayoutRequest request = createRequest();
+            bank.addForeignReceipt(request);
+            if (hasReceiptId) {
+                bank.invalidateReceiptAndKey(request.getIdempotencyKey());
+            } else {
+                bank.invalidateReceiptKeyAndId(request.getIdempotencyKey());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "5, false", "70, true"})
+    void startsNoRestoreForKeylessEntriesThatNoFingerprintIdentifies(int entryCount, boolean hasReceiptId) {
+        start(SEED, createConfig());
+        addKeylessEntries(entryCount, hasReceiptId);
+        cluster.runFor(2 * OBSERVATION_MS);
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(2 * LAG_MS);
+
+        assertThat(getNewestLedger().getStart().getCause()).isNotEqualTo(PromotionCause.RESTORE);
+        awaitState(writePayout(), PayoutState.PAID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5 * LAG_MS})
+    void startsARestoreForAFurtherEntryWithoutAKeyOrAnId(long delayMs) {
+        start(SEED, createConfig());
+        addKeylessEntries(5, false);
+        cluster.runFor(2 * OBSERVATION_MS + delayMs);
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        addKeylessEntries(1, false);
+        cluster.healAll();
+        cluster.runFor(2 * LAG_MS);
+
+        assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.RESTORE);
+        operator.confirmFence(0, getModel().getEpoch());
+        cluster.runFor(3 * LAG_MS);
+        operator.settleContradictions(0, getModel().getEpoch(), bank.getKeysMissingFromInvalidReceipts(), List.of());
+        cluster.runFor(1_000);
+        confirmAndSignOff(0);
     }
 
     @ParameterizedTest

@@ -179,12 +179,19 @@ final class ReceiptLogScans {
 
         private final Queue<Long> keylessFingerprints = EvictingQueue.create(MAX_KEYLESS_FINGERPRINTS);
 
+        /** The entries without a key that the log had shown before the current page. */
+        private long keylessCount;
+
+        /** An entry of the current page that has no key, and no known fingerprint. */
+        private Optional<Receipt> unrecognizedEntry = Optional.empty();
+
         Scan(String provider, Predicate<ReceiptPage> isObsolete, Consumer<Optional<ReceiptPage>> onFinished) {
             this.isObsolete = isObsolete;
             this.provider = provider;
             this.onFinished = onFinished;
             stableCursor = getStableCursor(provider);
             keylessFingerprints.addAll(getProgress(provider).getKeylessFingerprintsList());
+            keylessCount = getProgress(provider).getKeylessCount();
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
@@ -263,7 +270,7 @@ final class ReceiptLogScans {
         private void routeInvalidReceipt(Receipt receipt) {
             String key = receipt.getIdempotencyKey();
             if (key.isEmpty()) {
-                restoreDetector.observeUnknownKey(receipt, ReceiptVerifier.PROVIDER_SOURCE);
+                unrecognizedEntry = Optional.of(receipt);
             }
             if (shardMap.getClaimShard(key) == context.shard()) {
                 addNotice(key.isEmpty() ? context.shard() : claimKey(key, NO_ACCOUNT, receipt), receipt);
@@ -292,6 +299,7 @@ final class ReceiptLogScans {
 
         private void completePage(ReceiptPage page, Runnable continueScan) {
             restoreDetector.observeGatewayEpoch(page.getKnownEpoch());
+            compareKeylessCount(page);
             if (restoreDetector.isRestoreDetected()) {
                 // The restore epoch, which ends this one, reads the page again.
                 return;
@@ -309,6 +317,19 @@ final class ReceiptLogScans {
                             continueScan.run();
                         }
                     }));
+        }
+
+        /** A scan repeats the entries after the stable cursor, so one without a key is new only if their count has grown. */
+        private void compareKeylessCount(ReceiptPage page) {
+            long knownCount = page.getRestarted() ? 0 : keylessCount;
+            if (page.getKeylessCount() > knownCount) {
+                unrecognizedEntry.ifPresent(
+                        entry -> restoreDetector.observeUnknownKey(entry, ReceiptVerifier.PROVIDER_SOURCE));
+            }
+            unrecognizedEntry = Optional.empty();
+            keylessCount = page.getNextCursor().isEmpty()
+                    ? page.getKeylessCount()
+                    : Math.max(knownCount, page.getKeylessCount());
         }
 
         private void advanceStableCursor(ReceiptPage page) {
@@ -378,6 +399,7 @@ final class ReceiptLogScans {
                     .setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
                     .setStableCursor(stableCursor)
+                    .setKeylessCount(keylessCount)
                     .clearKeylessFingerprints()
                     .addAllKeylessFingerprints(keylessFingerprints)
                     .setHasReachedEnd(committed.getHasReachedEnd() || reachesEnd)
