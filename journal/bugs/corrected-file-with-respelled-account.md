@@ -11,3 +11,5 @@
 **Cost.** About 14 more account lookups for a numeric ID, whose shards a correction or a new account waits for. So a file with no sign of an open run gets them only for its first 1,000 rows.
 
 **Test.** `CorrectedFileIT.checkRespelledAccountId`.
+
+**What it missed.** Uncommon spellings, and rows after the first 1,000. [A later fix](corrected-file-with-uncommon-spelling.md) reads the spellings from the run.

@@ -89,6 +89,27 @@ class CancelledRunCheckTest {
     }
 
     @Test
+    void defersNewAccountWhileListOfOpenRunOmitsShard() throws IOException {
+        addRunWithOneRepaidAccount();
+
+        CommandRun run = createRouter(() -> CANCELLATION + ", \"unavailable_shards\": [1]")
+                .runCommand("pay", writePayroll(List.of("other", "s2")), "--retry-timeout=0");
+
+        assertThat(submittedAccountIds).containsExactly("s2");
+        run.expectExit(6);
+    }
+
+    @Test
+    void paysNewAccountOnceListOfOpenRunIsComplete() throws IOException {
+        addRunWithOneRepaidAccount();
+
+        createRouter(() -> CANCELLATION + (submittedAccountIds.isEmpty() ? ", \"unavailable_shards\": [1]" : ""))
+                .runCommand("pay", writePayroll(List.of("other", "s2")), "--retry-timeout=60");
+
+        assertThat(submittedAccountIds).containsExactlyInAnyOrder("other", "s2");
+    }
+
+    @Test
     void refusesWholeFileAfterRouterWasOverloaded() throws IOException {
         addRunWithOneRepaidAccount();
         remainingOverloadCount.set(1);
@@ -212,12 +233,21 @@ class CancelledRunCheckTest {
                         yield "{\"error\": {\"status\": 400, \"code\": \"invalid_request\", \"detail\": \"recorded\", \"outcome\": \"not_committed\"}}";
                     }
                 },
-                _ -> "{\"pay_run_id\": \"jan\", " + runFields.get() + "}");
+                path -> "{%s, %s}"
+                        .formatted(
+                                path.endsWith("/payouts") ? formatRunPayouts() : "\"pay_run_id\": \"jan\"",
+                                runFields.get()));
+    }
+
+    private String formatRunPayouts() {
+        return payoutsByKey.values().stream()
+                .filter(payout -> payout.contains("pay_run_id"))
+                .collect(Collectors.joining(",", "\"next_cursor\": null, \"data\": [", "]"));
     }
 
     private String formatAccountKeys(String accountId) {
         if (remainingOverloadCount.getAndDecrement() > 0) {
-            return ScriptedRouter.OVERLOADED;
+            return ScriptedRouter.BRIEFLY_OVERLOADED;
         }
         return keysByAccount.containsKey(accountId)
                 ? "{\"idempotency_keys\": [\"" + String.join("\", \"", keysByAccount.get(accountId)) + "\"]}"

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A corrected file repeats no row for which the cancellation of its run was too late. A row here is a key, an account and an amount. */
 class CorrectedFileIT extends AbstractCommandTest {
@@ -77,6 +78,85 @@ class CorrectedFileIT extends AbstractCommandTest {
                 this::checkCancelledFirstFileOfCorrection,
                 this::checkRespelledAccountId,
                 this::checkChangedAmountInEarlierBatch);
+    }
+
+    @Test
+    void refusesTooLateRowsWithRespelledAccountIds() {
+        startCluster(createOptions().setShardCount(2), "east");
+        assertAll(
+                this::checkDeclaredFileWithUncommonSpellings,
+                this::checkFileInUpperCase,
+                this::checkRespelledRowBeforeFirstAccountOfRun,
+                this::checkRespelledRowAfterSample,
+                this::checkRespelledRowBesideStoredRow,
+                this::checkRespelledRowBesideReplacement,
+                this::checkTwoSpellingsInOneFile,
+                this::checkRespelledEqualWagesInTwoAttempts,
+                this::checkTwoWorkersWithSimilarAccountIds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The API cannot list cancelled runs, so only an option or an account of the file identifies one",
+            withExceptions = AssertionError.class)
+    void refusesUndeclaredFileWhoseAccountIdsAllHadUncommonSpellings() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("a", "wrong-a,Emp_0417,9.50\n", "");
+        assertRefusal("fixed-a,EMP-417,9.50\n", "wrong-a");
+    }
+
+    private void checkDeclaredFileWithUncommonSpellings() throws IOException {
+        cancelRun("a", "wrong-a1,aB_0417,9.50\n", "wrong-a2,aB_0418,9.50\n");
+        for (String accountId : List.of("AB_0417", "ab-417", "Ab417")) {
+            assertRefusal("fixed-a1," + accountId + ",9.75\nfixed-a2,AB-418,9.75\n", "wrong-a1", "--corrects=a");
+        }
+        runCommand(0, "pay", writePayroll("fixed-a2,AB-418,9.75\n"), "--corrects=a");
+        runCommand(0, "pay", writePayroll("next-a1,AB-417,9.50\nnext-a2,aB_0418,9.50\n"));
+    }
+
+    private void checkFileInUpperCase() throws IOException {
+        cancelRun("b", "wrong-b1,Emp-417,9.50\n", "wrong-b2,Emp-418,9.50\n");
+        assertRefusal("fixed-b1,EMP-417,9.50\nfixed-b2,EMP-418,9.75\n", "wrong-b1");
+    }
+
+    private void checkRespelledRowBeforeFirstAccountOfRun() throws IOException {
+        cancelRun("c", "wrong-c1,cD_01,9.50\n", "wrong-c2,cD_02,9.50\n");
+        assertRefusal(
+                "fixed-c1,CD-1,9.50\n" + createBatch("other-c%1$d,c%1$d,9.50\n") + "fixed-c2,cD_02,9.75\n", "wrong-c1");
+    }
+
+    private void checkRespelledRowAfterSample() throws IOException {
+        cancelRun("d", "wrong-d,00517,9.50\n", "");
+        assertRefusal(createBatch("other-d%1$d,d%1$d,9.50\n") + "fixed-d,517,9.50\n", "wrong-d");
+    }
+
+    private void checkRespelledRowBesideStoredRow() throws IOException {
+        cancelRun("f", "wrong-f1,fG_01,9.50\n", "wrong-f2,fG_02,9.50\n");
+        runCommand(0, "pay", writePayroll("fixed-f2,fG_02,9.75\n"));
+        assertRefusal("fixed-f1,FG-1,9.50\nfixed-f2,fG_02,9.75\n", "wrong-f1");
+    }
+
+    private void checkRespelledRowBesideReplacement() throws IOException {
+        cancelRun("g", "wrong-g1,gH_01,9.50\n", "wrong-g2,gH_02,9.50\n");
+        Path path = Path.of(writePayroll(",fixed-g1,GH-1,9.50\nwrong-g2,fixed-g2,gH_02,9.75\n"));
+        Files.writeString(path, "replaces," + Files.readString(path));
+        assertThat(runCommand(5, "pay", path.toString()).errorOutput()).contains("what the key wrong-g1 has paid");
+    }
+
+    private void checkTwoSpellingsInOneFile() throws IOException {
+        cancelRun("h", "wrong-salary-h,h1,9.50\n", "wrong-bonus-h,h1,1.00\n");
+        assertRefusal("fixed-salary-h,H1,9.75\nfixed-bonus-h,h1,1.00\n", "wrong-salary-h", "--corrects=h");
+    }
+
+    private void checkRespelledEqualWagesInTwoAttempts() throws IOException {
+        cancelRun("i", "wrong-salary-i,i1,9.50\n", "wrong-bonus-i,i1,9.50\n");
+        runCommand(0, "pay", writePayroll("fixed-bonus-i,I1,9.50\n"), "--corrects=i");
+        assertRefusal("fixed-bonus-i,I1,9.50\nfixed-salary-i,I1,9.50\n", "wrong-salary-i", "--corrects=i");
+    }
+
+    private void checkTwoWorkersWithSimilarAccountIds() throws IOException {
+        cancelRun("j", "wrong-first-j,j-1,9.50\n", "wrong-second-j,j_01,9.50\n");
+        runCommand(0, "pay", writePayroll("fixed-second-j,j_01,9.50\n"), "--corrects=j");
     }
 
     @Test

@@ -8,9 +8,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PayRetryAfterTest {
     @Test
@@ -42,6 +47,35 @@ class PayRetryAfterTest {
             assertThat(run.expectExit(6).errorOutput()).contains("Retry-After");
         } finally {
             proxy.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,2", "false,1"})
+    void repeatsNoFileCheckBeforeARoutersRetryAfter(
+            boolean isDelayWithinTimeout, int expectedLookupCount, @TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("payroll.csv"), """
+                idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
+                acme-w1,w1,1.00,USD,011000015,123,Ann
+                """);
+        List<Long> lookupTimesNanos = new CopyOnWriteArrayList<>();
+        String refusal = isDelayWithinTimeout ? ScriptedRouter.BRIEFLY_OVERLOADED : ScriptedRouter.OVERLOADED;
+        ScriptedRouter router = new ScriptedRouter(directory, (_, item) -> {
+            if (!item.asText().equals("w1")) {
+                return ScriptedRouter.NOT_FOUND;
+            }
+            lookupTimesNanos.add(System.nanoTime());
+            return lookupTimesNanos.size() == 1 ? refusal : ScriptedRouter.NOT_FOUND;
+        });
+
+        CommandRun run = router.runCommand("pay", path.toString(), "--retry-timeout=60");
+
+        assertThat(lookupTimesNanos).hasSize(expectedLookupCount);
+        if (isDelayWithinTimeout) {
+            assertThat(Duration.ofNanos(lookupTimesNanos.getLast() - lookupTimesNanos.getFirst()))
+                    .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+        } else {
+            assertThat(run.expectExit(6).errorOutput()).contains("overloaded");
         }
     }
 

@@ -30,6 +30,9 @@ record ScriptedRouter(
     static final String OVERLOADED =
             "{\"status\": 503, \"code\": \"overloaded\", \"detail\": \"full\", \"outcome\": \"not_committed\"}";
 
+    /** As {@link #OVERLOADED}, with {@code Retry-After: 1}. */
+    static final String BRIEFLY_OVERLOADED = "<brief>" + OVERLOADED;
+
     /** By default, every other request is answered as for a manifest that has all keys. */
     private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
 
@@ -80,7 +83,7 @@ record ScriptedRouter(
                     .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
             if (isOverloaded) {
                 exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
-                exchange.getResponseHeaders().add("Retry-After", "3600");
+                exchange.getResponseHeaders().add("Retry-After", reply.contains(BRIEFLY_OVERLOADED) ? "1" : "3600");
             }
             exchange.sendResponseHeaders(isOverloaded ? 503 : 200, body.length);
             exchange.getResponseBody().write(body);

@@ -3,6 +3,8 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -51,6 +54,13 @@ final class CancelledRuns {
         /** The run is cancelled, and nobody has stated whether the file corrects it. */
         UNKNOWN,
         CORRECTED_BY_FILE
+    }
+
+    /** The accounts of a run's payouts that were not stopped. With {@code skippedShards}, it is read again at {@code expiresAtNanos}. */
+    private record TooLateAccounts(AccountIdIndex index, List<Integer> skippedShards, long expiresAtNanos) {
+        boolean isExpired() {
+            return !skippedShards.isEmpty() && System.nanoTime() - expiresAtNanos >= 0;
+        }
     }
 
     private static final String SHARD_UNAVAILABLE_CODE = "shard_unavailable";
@@ -78,10 +88,17 @@ final class CancelledRuns {
     /** The accounts whose whole history was read, and has only runs of {@link Relation#UNRELATED}. */
     private final Set<String> unrelatedAccountIds = ConcurrentHashMap.newKeySet();
 
-    private volatile boolean hasRelatedRun;
+    /** The runs that the file may correct: those that it names, and the open ones in which a checked account has a payout. */
+    private final Set<String> relatedRunIds = ConcurrentHashMap.newKeySet();
+
+    private final Map<String, TooLateAccounts> tooLateAccountsByRunId = new ConcurrentHashMap<>();
+
+    /** The file's other spellings of a stored account ID, from all batches. */
+    private final Map<String, Set<String>> fileSpellingsByAccountId = new ConcurrentHashMap<>();
 
     CancelledRuns(PayrollOptions options) {
         this.options = options;
+        relatedRunIds.addAll(options.correctedRunIds);
     }
 
     /** Indexes the keys and accounts of the file's {@code rowCount} rows. Call it before the first check. */
@@ -99,9 +116,65 @@ final class CancelledRuns {
         fileAccountHashes = accountHashes;
     }
 
-    /** Returns whether the file names a run that it corrects, or a checked account has a payout of an open one. */
-    boolean mayCorrectRun() {
-        return hasRelatedRun || !options.correctedRunIds.isEmpty();
+    /** Returns how many runs the file may correct, as far as it has been checked. The count never decreases. */
+    int countRelatedRuns() {
+        return relatedRunIds.size();
+    }
+
+    /** Returns the too-late accounts of each related run. {@code onSkippedShard} gets an error for each shard that they omit. */
+    List<AccountIdIndex> readTooLateAccounts(PayoutdbClient client, Consumer<Problem> onSkippedShard) {
+        List<AccountIdIndex> indexes = new ArrayList<>();
+        for (String runId : relatedRunIds) {
+            TooLateAccounts accounts = tooLateAccountsByRunId.compute(
+                    runId,
+                    (_, cached) -> cached == null || cached.isExpired() ? listTooLateAccounts(client, runId) : cached);
+            accounts.skippedShards()
+                    .forEach(shard -> onSkippedShard.accept(
+                            createShardError("Shard %d has not listed its payouts of the cancelled pay run %s."
+                                    .formatted(shard, runId))));
+            indexes.add(accounts.index());
+        }
+        return indexes;
+    }
+
+    private static TooLateAccounts listTooLateAccounts(PayoutdbClient client, String runId) {
+        long startedAtNanos = System.nanoTime();
+        List<Integer> skippedShards = new ArrayList<>();
+        AccountIdIndex index = new AccountIdIndex(
+                client
+                        .openSession()
+                        .openPayRun(runId)
+                        .listPayouts(null)
+                        .skipUnavailableShards(skippedShards::add)
+                        .stream()
+                        .filter(payout -> !isStopped(payout))
+                        .map(Payout::accountId)
+                        .toList());
+        // While a shard is unavailable, at most half of the time goes to listing the run again.
+        long finishedAtNanos = System.nanoTime();
+        return new TooLateAccounts(index, skippedShards, finishedAtNanos + (finishedAtNanos - startedAtNanos));
+    }
+
+    /** Adds the runs that the accounts of {@code keysByAccount} show to be related, for rows that need no check themselves. */
+    void findRelatedRuns(PayoutdbClient client, Map<String, AccountKeys> keysByAccount) {
+        for (Payout payout :
+                Iterables.concat(readPayouts(client, Maps.transformValues(keysByAccount, AccountKeys::cancelledRunKeys))
+                        .values())) {
+            String runId = payout.payRunId();
+            if (runId != null
+                    && !runId.equals(options.payRun)
+                    && needsComparison(readRelation(client, runId, NO_SHARD, new HashSet<>()))) {
+                relatedRunIds.add(runId);
+            }
+        }
+    }
+
+    private boolean needsComparison(Relation relation) {
+        return relation == Relation.CORRECTED_BY_FILE || (relation == Relation.UNKNOWN && !options.allowsRepeatedWages);
+    }
+
+    private static Problem createShardError(String detail) {
+        return new Problem(503, SHARD_UNAVAILABLE_CODE, detail, Outcome.NOT_COMMITTED, null, null);
     }
 
     private static long hashKey(String key) {
@@ -143,12 +216,15 @@ final class CancelledRuns {
             Map<String, AccountKeys> keysByAccount,
             Map<Long, Problem> errors) {
         Map<String, List<String>> comparedKeys = new HashMap<>();
-        rowsByAccount.forEach((accountId, rows) -> {
+        Map<String, Integer> rowCountsByAccount = new HashMap<>();
+        rowsByAccount.forEach((accountId, rows) -> listAccountIds(accountId, rows)
+                .forEach(spelling -> rowCountsByAccount.merge(spelling, rows.size(), Math::max)));
+        rowCountsByAccount.forEach((accountId, rowCount) -> {
             AccountKeys keys = requireNonNull(keysByAccount.get(accountId));
             // The newest payouts cover a run that release 0.4.0 cancelled, or whose cancellation has not finished on
             // this shard.
             Stream<String> newestKeys = requireNonNull(keys.idempotencyKeys()).stream()
-                    .limit(EarlierPayments.SHORT_HISTORY_LENGTH + 2L * rows.size());
+                    .limit(EarlierPayments.SHORT_HISTORY_LENGTH + 2L * rowCount);
             comparedKeys.put(
                     accountId,
                     Stream.concat(newestKeys, keys.cancelledRunKeys().stream())
@@ -172,6 +248,11 @@ final class CancelledRuns {
                 if (rows.isEmpty()) {
                     return;
                 }
+                // The worker's other wages of the run or of the file may be stored under the file's spellings.
+                List<Payout> respelledHistory = listAccountIds(accountId, rows).stream()
+                        .skip(1)
+                        .flatMap(spelling -> requireNonNull(histories.get(spelling)).stream())
+                        .toList();
                 try {
                     List<String> cancelledRunKeys =
                             requireNonNull(keysByAccount.get(accountId)).cancelledRunKeys();
@@ -180,10 +261,17 @@ final class CancelledRuns {
                                 client,
                                 rows,
                                 history,
+                                respelledHistory,
                                 payout -> cancelledRunKeys.contains(payout.idempotencyKey()),
                                 errors);
                     } else if (!unrelatedAccountIds.contains(accountId)
-                            && !checkAccount(client, rows, readWholeHistory(client, accountId), _ -> true, errors)) {
+                            && !checkAccount(
+                                    client,
+                                    rows,
+                                    readWholeHistory(client, accountId),
+                                    respelledHistory,
+                                    _ -> true,
+                                    errors)) {
                         unrelatedAccountIds.add(accountId);
                     }
                 } catch (PayoutdbException error) {
@@ -199,6 +287,15 @@ final class CancelledRuns {
         }
     }
 
+    /** Returns {@code accountId}, and then its other spellings in {@code rows}. */
+    private static List<String> listAccountIds(String accountId, List<PayrollRow> rows) {
+        return Stream.concat(
+                        Stream.of(accountId),
+                        rows.stream().map(row -> row.request().accountId()))
+                .distinct()
+                .toList();
+    }
+
     private static List<Payout> readWholeHistory(PayoutdbClient client, String accountId) {
         return client.openSession().withMaxStaleness(Duration.ZERO).listAccountPayouts(accountId).stream()
                 .toList();
@@ -209,10 +306,12 @@ final class CancelledRuns {
             PayoutdbClient client,
             List<PayrollRow> rows,
             List<Payout> history,
+            List<Payout> respelledHistory,
             Predicate<Payout> mayBeInCancelledRun,
             Map<Long, Problem> errors) {
         List<PayoutRequest> requests = rows.stream().map(PayrollRow::request).toList();
-        List<PayoutChain> chains = PayoutChain.groupPayouts(history);
+        List<PayoutChain> chains = PayoutChain.groupPayouts(
+                Stream.concat(history.stream(), respelledHistory.stream()).toList());
         List<String> runIds = chains.stream()
                 .filter(chain -> chain.hasPayout(payout -> mayBeInCancelledRun.test(payout)
                         || options.correctedRunIds.contains(payout.payRunId())
@@ -226,11 +325,11 @@ final class CancelledRuns {
         for (String runId : runIds) {
             Relation relation =
                     readRelation(client, runId, history.getFirst().commit().shard(), new HashSet<>());
-            if (relation == Relation.UNRELATED || (relation == Relation.UNKNOWN && options.allowsRepeatedWages)) {
+            if (!needsComparison(relation)) {
                 continue;
             }
             isRelated = true;
-            hasRelatedRun = true;
+            relatedRunIds.add(runId);
             List<PayoutChain> runChains = chains.stream()
                     .filter(chain -> chain.hasPayout(payout -> runId.equals(payout.payRunId())))
                     .map(chain -> chain.payouts().getLast().replacedBy() == null
@@ -241,7 +340,8 @@ final class CancelledRuns {
                 stoppedRunIds.add(runId);
             }
             // A correction may change the amounts. If the account has more rows than stopped wages, one was too late.
-            boolean matchesAnyAmount = countNewWages(runId, requests, chains)
+            boolean matchesAnyAmount = countNewWages(
+                            runId, recordSpellings(history.getFirst().accountId(), rows), chains)
                     > runChains.stream().filter(CancelledRuns::isChainStopped).count();
             for (PayrollRow row : rows) {
                 List<PayoutChain> matchingChains = runChains.stream()
@@ -272,13 +372,18 @@ final class CancelledRuns {
                 .toList();
     }
 
-    /** Counts the wages besides those of {@code runId} that the file and its run pay to the accounts of {@code requests}, in any batch or attempt. */
-    private long countNewWages(String runId, List<PayoutRequest> requests, List<PayoutChain> chains) {
-        long wageCount = requests.stream()
-                .map(PayoutRequest::accountId)
-                .distinct()
-                .mapToLong(this::countFileRows)
-                .sum();
+    /** Returns {@code accountId} and its spellings in {@code rows} and in the batches before. */
+    private Set<String> recordSpellings(String accountId, List<PayrollRow> rows) {
+        Set<String> spellings = Set.copyOf(listAccountIds(accountId, rows));
+        return spellings.size() == 1
+                ? spellings
+                : fileSpellingsByAccountId.merge(
+                        accountId, spellings, (earlier, added) -> Set.copyOf(Sets.union(earlier, added)));
+    }
+
+    /** Counts the wages besides those of {@code runId} that the file and its run pay to {@code accountIds}, in any batch or attempt. */
+    private long countNewWages(String runId, Set<String> accountIds, List<PayoutChain> chains) {
+        long wageCount = accountIds.stream().mapToLong(this::countFileRows).sum();
         for (PayoutChain chain : chains) {
             // A row with a payout counts through its chain.
             wageCount -= chain.payouts().stream().filter(this::hasFileKey).count();
@@ -295,6 +400,9 @@ final class CancelledRuns {
         long[] hashes = fileAccountHashes;
         long hash = hashKey(accountId);
         int startIndex = Arrays.binarySearch(hashes, hash);
+        if (startIndex < 0) {
+            return 0;
+        }
         int endIndex = startIndex + 1;
         while (startIndex > 0 && hashes[startIndex - 1] == hash) {
             startIndex--;
@@ -318,13 +426,8 @@ final class CancelledRuns {
             return Relation.UNKNOWN;
         }
         if (run.unavailableShards().contains(shard)) {
-            throw PayoutdbException.create(new Problem(
-                    503,
-                    SHARD_UNAVAILABLE_CODE,
-                    "Shard %d has not answered whether the pay run %s is cancelled.".formatted(shard, runId),
-                    Outcome.NOT_COMMITTED,
-                    null,
-                    null));
+            throw PayoutdbException.create(createShardError(
+                    "Shard %d has not answered whether the pay run %s is cancelled.".formatted(shard, runId)));
         }
         if (run.cancellation() == null) {
             return Relation.UNRELATED;

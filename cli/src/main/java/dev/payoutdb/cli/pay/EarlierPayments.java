@@ -3,6 +3,7 @@ package dev.payoutdb.cli.pay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.payoutdb.cli.support.PayoutLookup;
@@ -78,7 +79,12 @@ final class EarlierPayments {
     private final List<String> ignoredColumns;
     private final Set<Long> sampledRowNumbers = new HashSet<>();
 
+    private final BitSet allRowNumbers = new BitSet();
     private final BitSet uncheckedRowNumbers = new BitSet();
+
+    /** The number of related runs with which the passed rows were compared. */
+    private int comparedRunCount;
+
     private volatile boolean hasSamplePassed;
     private volatile boolean hasRefusedRow;
     private volatile boolean hasStoredRow;
@@ -109,6 +115,7 @@ final class EarlierPayments {
         if (sampledRowNumbers.size() < SAMPLE_ROW_COUNT) {
             sampledRowNumbers.add(row.rowNumber());
         }
+        allRowNumbers.set(Math.toIntExact(row.rowNumber()));
         uncheckedRowNumbers.set(Math.toIntExact(row.rowNumber()));
     }
 
@@ -160,32 +167,46 @@ final class EarlierPayments {
      * @return null, or the error if no router has answered for {@code retryTimeout}. No row may then be submitted.
      */
     @Nullable
-    Problem checkFile(@Nullable PayoutdbClient client, Payroll payroll, RowProblems problems, Duration retryTimeout)
+    Problem checkFile(
+            @Nullable PayoutdbClient client,
+            Payroll payroll,
+            RowProblems problems,
+            Duration retryTimeout,
+            RouterDelay routerDelay)
             throws IOException, InterruptedException {
         if (client != null) {
             cancelledRuns.indexRows(payroll.streamRows().iterator(), uncheckedRowNumbers.cardinality());
         }
-        payroll.rewindRows();
         AtomicReference<@Nullable Problem> stopCause = new AtomicReference<>();
+        BitSet invalidRowNumbers = new BitSet();
         Tasks.BatchProcessor<PayrollRow> checker = rows -> {
-            Map<Long, Problem> errors = client == null ? Map.of() : checkRowsWithRetries(client, rows, retryTimeout);
+            Map<Long, Problem> errors =
+                    client == null ? Map.of() : checkRowsWithRetries(client, rows, retryTimeout, routerDelay);
             findRouterError(rows, errors).ifPresent(stopCause::set);
             for (PayrollRow row : rows) {
                 Problem error = errors.get(row.rowNumber());
                 String cause = client == null
                         ? row.creationRefusal()
                         : error != null && error.code().equals(INVALID_ROW_CODE) ? error.detail() : null;
-                if (cause != null) {
-                    problems.add(new RowProblems.RowProblem(
-                            row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
+                synchronized (invalidRowNumbers) {
+                    if (cause != null && !invalidRowNumbers.get(Math.toIntExact(row.rowNumber()))) {
+                        invalidRowNumbers.set(Math.toIntExact(row.rowNumber()));
+                        problems.add(new RowProblems.RowProblem(
+                                row.rowNumber(), row.request().idempotencyKey(), "invalid", cause));
+                    }
                 }
             }
         };
-        checker.processBatch(payroll.readRows(SAMPLE_ROW_COUNT));
-        Tasks.processBatches(
-                () -> stopCause.get() != null ? List.of() : payroll.readRows(BATCH_SIZE),
-                CONCURRENT_BATCH_COUNT,
-                checker);
+        int relatedRunCount;
+        do {
+            payroll.rewindRows();
+            checker.processBatch(payroll.readRows(SAMPLE_ROW_COUNT));
+            relatedRunCount = cancelledRuns.countRelatedRuns();
+            Tasks.processBatches(
+                    () -> stopCause.get() != null ? List.of() : payroll.readRows(BATCH_SIZE),
+                    CONCURRENT_BATCH_COUNT,
+                    checker);
+        } while (stopCause.get() == null && relatedRunCount != cancelledRuns.countRelatedRuns());
         isFileCheckComplete = stopCause.get() == null;
         return stopCause.get();
     }
@@ -199,17 +220,22 @@ final class EarlierPayments {
                 .findAny();
     }
 
-    /** Repeats an unanswered check for {@code retryTimeout}. The first retry is immediate, because the client then prefers another router. */
-    private Map<Long, Problem> checkRowsWithRetries(PayoutdbClient client, List<PayrollRow> rows, Duration retryTimeout)
+    /**
+     * Repeats an unanswered check for {@code retryTimeout}. The first retry waits only for {@code routerDelay}, because the client then
+     * prefers another router.
+     */
+    private Map<Long, Problem> checkRowsWithRetries(
+            PayoutdbClient client, List<PayrollRow> rows, Duration retryTimeout, RouterDelay routerDelay)
             throws InterruptedException {
         Map<Long, Problem> errors = checkRows(client, rows);
         long startedAtNanos = System.nanoTime();
         for (int retryCount = 0; findRouterError(rows, errors).isPresent(); retryCount++) {
-            if (retryCount > 0) {
-                if (System.nanoTime() - startedAtNanos >= retryTimeout.toNanos()) {
+            Duration retryAfter = routerDelay.getRemainingDelay();
+            if (retryCount > 0 || retryAfter.isPositive()) {
+                if (System.nanoTime() + retryAfter.toNanos() - startedAtNanos >= retryTimeout.toNanos()) {
                     break;
                 }
-                Thread.sleep(RETRY_DELAY);
+                Thread.sleep(Comparators.max(RETRY_DELAY, retryAfter));
             }
             errors = checkRows(client, rows);
         }
@@ -218,8 +244,18 @@ final class EarlierPayments {
 
     /** Checks those {@code rows} that have not passed yet. Returns, by row number, why a row is invalid or could not be checked. */
     Map<Long, Problem> checkRows(PayoutdbClient client, List<PayrollRow> rows) {
+        while (true) {
+            int relatedRunCount = cancelledRuns.countRelatedRuns();
+            List<PayrollRow> uncheckedRows = selectUncheckedRows(rows, relatedRunCount);
+            Map<Long, Problem> errors = compareRows(client, uncheckedRows);
+            if (markPassedRows(uncheckedRows, errors.keySet(), relatedRunCount)) {
+                return errors;
+            }
+        }
+    }
+
+    private Map<Long, Problem> compareRows(PayoutdbClient client, List<PayrollRow> uncheckedRows) {
         Map<Long, Problem> errors = new HashMap<>();
-        List<PayrollRow> uncheckedRows = selectUncheckedRows(rows);
         List<PayrollRow> comparedRows =
                 uncheckedRows.stream().filter(EarlierPayments::needsHistory).toList();
         Map<String, AccountKeys> keysByAccount = readHistories(client, comparedRows, errors);
@@ -246,7 +282,8 @@ final class EarlierPayments {
                 .filter(row -> row.creationRefusal() != null)
                 .forEach(row -> errors.put(row.rowNumber(), createRefusal(requireNonNull(row.creationRefusal()))));
         acceptStoredRows(client, uncheckedRows, errors);
-        markPassedRows(uncheckedRows, errors.keySet());
+        findRunsOfOtherRows(client, uncheckedRows, newRows, keysByAccount)
+                .ifPresent(error -> uncheckedRows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error)));
         errors.replaceAll((_, error) -> error.withOutcome(Outcome.NOT_COMMITTED));
         return errors;
     }
@@ -270,7 +307,10 @@ final class EarlierPayments {
                 newAccountRowCount.incrementAndGet();
             }
         }
-        if (!isFileCheckComplete || newAccountRowCount.get() < MIN_NEW_ACCOUNT_ROW_COUNT || hasKnownAccount) {
+        if (!isFileCheckComplete
+                || newAccountRowCount.get() < MIN_NEW_ACCOUNT_ROW_COUNT
+                || hasKnownAccount
+                || cancelledRuns.countRelatedRuns() > 0) {
             spellingErrors.forEach(errors::putIfAbsent);
         }
     }
@@ -292,18 +332,29 @@ final class EarlierPayments {
         }
     }
 
-    private synchronized List<PayrollRow> selectUncheckedRows(List<PayrollRow> rows) {
+    /** A further related run makes every row unchecked again, because it may have any row's account under another spelling. */
+    private synchronized List<PayrollRow> selectUncheckedRows(List<PayrollRow> rows, int relatedRunCount) {
+        if (relatedRunCount > comparedRunCount) {
+            comparedRunCount = relatedRunCount;
+            uncheckedRowNumbers.or(allRowNumbers);
+        }
         return rows.stream()
                 .filter(row -> uncheckedRowNumbers.get(Math.toIntExact(row.rowNumber())))
                 .toList();
     }
 
-    private synchronized void markPassedRows(List<PayrollRow> rows, Set<Long> failedRowNumbers) {
+    /** Returns false, and marks no row, if the check began with a {@code relatedRunCount} that is now outdated. */
+    private synchronized boolean markPassedRows(
+            List<PayrollRow> rows, Set<Long> failedRowNumbers, int relatedRunCount) {
+        if (relatedRunCount != cancelledRuns.countRelatedRuns()) {
+            return false;
+        }
         rows.stream()
                 .filter(row -> !failedRowNumbers.contains(row.rowNumber()))
                 .forEach(row -> uncheckedRowNumbers.clear(Math.toIntExact(row.rowNumber())));
         int firstRowNumber = uncheckedRowNumbers.nextSetBit(0);
         hasSamplePassed = !sampledRowNumbers.contains((long) firstRowNumber);
+        return true;
     }
 
     /** Returns the newest keys of each account of {@code rows}. The rows of an account that cannot be read get an error instead. */
@@ -335,9 +386,31 @@ final class EarlierPayments {
         return rows.stream().collect(Collectors.groupingBy(row -> row.request().accountId()));
     }
 
+    /** Finds the related runs of the accounts that have only replays and replacements. Returns the error if a router has not answered. */
+    private Optional<Problem> findRunsOfOtherRows(
+            PayoutdbClient client,
+            List<PayrollRow> rows,
+            List<PayrollRow> newRows,
+            Map<String, AccountKeys> keysByAccount) {
+        Map<Long, Problem> historyErrors = new HashMap<>();
+        Map<String, AccountKeys> otherKeys = readHistories(
+                client, rows.stream().filter(row -> !needsHistory(row)).toList(), historyErrors);
+        otherKeys.putAll(keysByAccount);
+        newRows.forEach(row -> otherKeys.remove(row.request().accountId()));
+        List<Problem> errors = new ArrayList<>(historyErrors.values());
+        try {
+            cancelledRuns.findRelatedRuns(client, otherKeys);
+        } catch (PayoutdbException error) {
+            errors.add(error.getProblem());
+        }
+        return errors.stream()
+                .filter(error -> error.isUnanswered() || ROUTER_REFUSAL_CODES.contains(error.code()))
+                .findFirst();
+    }
+
     /**
-     * Compares {@code rows} with the cancelled runs of other spellings of their account IDs. Rows after the sample are compared only if
-     * the file may be a correction.
+     * Compares {@code rows} with the cancelled runs of other spellings of their account IDs. The spellings of a related run are read
+     * from that run. Guessed ones serve to find a run that no account of the file shows.
      */
     private void checkRespelledAccounts(
             PayoutdbClient client,
@@ -345,21 +418,36 @@ final class EarlierPayments {
             Map<String, AccountKeys> keysByAccount,
             Map<Long, Problem> errors,
             Map<Long, Problem> spellingErrors) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        // A declared correction always waits for an unanswered spelling.
+        Map<Long, Problem> lookupErrors = isDeclaredCorrection ? errors : spellingErrors;
+        List<AccountIdIndex> tooLateAccounts;
+        try {
+            tooLateAccounts = cancelledRuns.readTooLateAccounts(
+                    client, error -> rows.forEach(row -> lookupErrors.putIfAbsent(row.rowNumber(), error)));
+        } catch (PayoutdbException error) {
+            rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
+            return;
+        }
         Map<String, List<PayrollRow>> rowsBySpelling = new HashMap<>();
         for (PayrollRow row : rows) {
-            if (isSampled(row) || cancelledRuns.mayCorrectRun()) {
-                listAccountSpellings(row.request().accountId())
-                        .forEach(spelling -> rowsBySpelling
-                                .computeIfAbsent(spelling, _ -> new ArrayList<>())
-                                .add(row));
-            }
+            String accountId = row.request().accountId();
+            Set<String> spellings = guessAccountSpellings(
+                    row,
+                    List.of()
+                            .equals(requireNonNull(keysByAccount.get(accountId)).idempotencyKeys()));
+            tooLateAccounts.forEach(index -> spellings.addAll(index.findSpellings(accountId)));
+            spellings.remove(accountId);
+            spellings.forEach(spelling -> rowsBySpelling
+                    .computeIfAbsent(spelling, _ -> new ArrayList<>())
+                    .add(row));
         }
         List<String> spellings = List.copyOf(rowsBySpelling.keySet());
         Iterator<AccountKeys> results =
                 lookUpAccountKeys(client, spellings, SHORT_HISTORY_LENGTH).iterator();
         Map<String, AccountKeys> keysBySpelling = new HashMap<>();
-        // A declared correction always waits for an unanswered spelling.
-        Map<Long, Problem> lookupErrors = isDeclaredCorrection ? errors : spellingErrors;
         for (String spelling : spellings) {
             AccountKeys keys = results.next();
             Problem error = keys.error();
@@ -375,15 +463,18 @@ final class EarlierPayments {
         cancelledRuns.checkRows(client, rowsBySpelling, keysBySpelling, errors);
     }
 
-    private Set<String> listAccountSpellings(String accountId) {
+    private Set<String> guessAccountSpellings(PayrollRow row, boolean isNewAccount) {
+        String accountId = row.request().accountId();
         Set<String> spellings = new HashSet<>();
-        if (!IdentifierSpelling.isPlain(accountId)) {
+        if ((isNewAccount || isSampled(row)) && !IdentifierSpelling.isPlain(accountId)) {
             spellings.addAll(IdentifierSpelling.listAlternatives(accountId));
         }
-        if (cancelledRuns.mayCorrectRun()) {
-            spellings.addAll(List.of(accountId.toLowerCase(Locale.ROOT), accountId.toUpperCase(Locale.ROOT)));
+        if (isNewAccount || cancelledRuns.countRelatedRuns() > 0) {
+            String lowerCaseId = accountId.toLowerCase(Locale.ROOT);
+            spellings.add(lowerCaseId);
+            spellings.add(accountId.toUpperCase(Locale.ROOT));
+            spellings.add(Character.toTitleCase(lowerCaseId.charAt(0)) + lowerCaseId.substring(1));
         }
-        spellings.remove(accountId);
         return spellings;
     }
 

@@ -114,6 +114,18 @@ final class IdentifierSpelling {
                 || (asciiForm.equals(other.asciiForm) && isTranscoded(other));
     }
 
+    /** Returns the keys for an index. Confusable identifiers share one, except dates and transcoded text without a digit. */
+    Set<String> listNormalizedForms() {
+        Set<String> forms = new HashSet<>(canonicalForms);
+        forms.addAll(roundedForms);
+        forms.add(PUNCTUATION.removeFrom(text).toLowerCase(Locale.ROOT));
+        // Without a digit, all identifiers of a non-Latin script would share this form.
+        if (!nonAsciiText.isEmpty() && CharMatcher.inRange('0', '9').matchesAnyOf(asciiForm)) {
+            forms.add(asciiForm);
+        }
+        return forms;
+    }
+
     /** The order of day and month is unknown, so two dates of one format are distinct, and others are compared as multisets. */
     private boolean isReformattedDate(IdentifierSpelling other) {
         return dateParts.size() >= 2

@@ -181,7 +181,12 @@ public final class PayCommand extends ClientCommand {
             payroll.getEarlierPayments().getCancelledRuns().verifyNamedRuns(() -> createRetryingClient(clientOptions));
         }
         Problem checkError = payroll.getEarlierPayments()
-                .checkFile(client, payroll, problems, problems.getCount() == 0 ? getRetryTimeout() : Duration.ZERO);
+                .checkFile(
+                        client,
+                        payroll,
+                        problems,
+                        problems.getCount() == 0 ? getRetryTimeout() : Duration.ZERO,
+                        routerDelay);
         if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
             if (checkError != null) {
                 throw PayoutdbException.create(checkError);
