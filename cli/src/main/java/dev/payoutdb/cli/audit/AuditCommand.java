@@ -27,9 +27,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -116,6 +118,7 @@ public final class AuditCommand extends OperatorCommand {
                 closer.register(retiredProvider::close);
                 providers.add(retiredProvider);
             }
+            verifyDistinctLogs(providers);
             report = runAudit(
                     new HttpAuditSources(client, providers, new ForeignReceipts(operator)),
                     range,
@@ -127,6 +130,26 @@ public final class AuditCommand extends OperatorCommand {
         }
         printReport(report, terminal);
         return report.balanced() ? ExitCodes.OK : ExitCodes.ATTENTION;
+    }
+
+    /**
+     * Refuses two URLs of one bank, whose receipts would all count twice. Two banks may give equal IDs to two payments of a key, so only
+     * a receipt with a time identifies a log.
+     */
+    private void verifyDistinctLogs(List<ProviderClient> providers) {
+        if (providers.size() == 1) {
+            return;
+        }
+        Set<ProviderClient.Receipt> firstReceipts = new HashSet<>();
+        for (ProviderClient provider : providers) {
+            provider.listReceipts(null)
+                    .findFirst()
+                    .filter(receipt -> receipt.findReceivedAt().isPresent())
+                    .ifPresent(receipt -> checkUsage(
+                            firstReceipts.add(receipt),
+                            "Two providers have the same log, which begins with receipt %s of %s. Give each bank once: --retired-provider takes no URL of same_bank_urls."
+                                    .formatted(receipt.receiptId(), receipt.receivedAt())));
+        }
     }
 
     private AuditReport runAudit(

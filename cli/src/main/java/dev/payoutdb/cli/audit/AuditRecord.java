@@ -22,6 +22,7 @@ import java.io.IOException;
  * @param replacedBy the key of the payout's replacement, or empty
  * @param needsOperator whether the payout is owed, and nothing will pay it without a human
  * @param providerIndex the bank whose log has the receipt, because a receipt ID is unique only there; 0 for a payout
+ * @param returnedReceiptId the receipt that a return names, or empty
  */
 record AuditRecord(
         boolean isReceipt,
@@ -37,7 +38,8 @@ record AuditRecord(
         String replacedBy,
         boolean needsOperator,
         boolean hasConflict,
-        int providerIndex) {
+        int providerIndex,
+        String returnedReceiptId) {
     private static final PayoutState[] STATES = PayoutState.values();
 
     static final SpillFile.Codec<AuditRecord> CODEC = new SpillFile.Codec<>() {
@@ -58,6 +60,7 @@ record AuditRecord(
             output.writeBoolean(record.needsOperator());
             output.writeBoolean(record.hasConflict());
             output.writeShort(record.providerIndex());
+            output.writeUTF(record.returnedReceiptId());
         }
 
         @Override
@@ -76,7 +79,8 @@ record AuditRecord(
                     input.readUTF(),
                     input.readBoolean(),
                     input.readBoolean(),
-                    input.readShort());
+                    input.readShort(),
+                    input.readUTF());
         }
     };
 
@@ -95,7 +99,8 @@ record AuditRecord(
                 requireNonNullElse(payout.replacedBy(), ""),
                 payout.owed() && (payout.state() != PayoutState.PENDING || payout.destination() == null),
                 payout.conflict(),
-                0);
+                0,
+                "");
     }
 
     static AuditRecord fromReceipt(ProviderClient.Receipt receipt, int providerIndex) {
@@ -113,7 +118,20 @@ record AuditRecord(
                 "",
                 false,
                 false,
-                providerIndex);
+                providerIndex,
+                receipt.returnedReceiptId());
+    }
+
+    /** Returns whether this return names {@code receipt}. */
+    boolean namesReceipt(AuditRecord receipt) {
+        return providerIndex == receipt.providerIndex && returnedReceiptId.equals(receipt.receiptId);
+    }
+
+    /** Returns whether this return and {@code other} are two readings of one entry. */
+    boolean isSameReturn(AuditRecord other) {
+        return providerIndex == other.providerIndex
+                && receiptId.equals(other.receiptId)
+                && returnedReceiptId.equals(other.returnedReceiptId);
     }
 
     boolean isClosedUnpaid() {

@@ -63,9 +63,7 @@ record AuditReport(
                     addRecord(addedSums, records.payout);
                 }
                 records.receipts.forEach(receipt -> addRecord(addedSums, receipt));
-                if (records.bankReturn != null) {
-                    addReturn(records.bankReturn, records.receipts);
-                }
+                records.returns.forEach(bankReturn -> addReturn(records.getReturnedAmount(bankReturn)));
                 records.listFindings().forEach(this::addFinding);
             }
             synchronized (this) {
@@ -79,14 +77,8 @@ record AuditReport(
                     .add(record.amountMinor());
         }
 
-        /** A return that states no amount or currency has that of the payment. */
-        private synchronized void addReturn(AuditRecord bankReturn, List<AuditRecord> receipts) {
-            AuditRecord payment = receipts.isEmpty() ? bankReturn : receipts.getFirst();
-            returnsByCurrency
-                    .computeIfAbsent(
-                            bankReturn.currency().isEmpty() ? payment.currency() : bankReturn.currency(),
-                            _ -> new Sum())
-                    .add(bankReturn.amountMinor() == 0 ? payment.amountMinor() : bankReturn.amountMinor());
+        private synchronized void addReturn(KeyRecords.ReturnedAmount amount) {
+            returnsByCurrency.computeIfAbsent(amount.currency(), _ -> new Sum()).add(amount.amountMinor());
         }
 
         private synchronized void addFinding(Finding finding) {

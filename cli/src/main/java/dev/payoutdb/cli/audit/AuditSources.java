@@ -2,7 +2,6 @@ package dev.payoutdb.cli.audit;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +26,12 @@ interface AuditSources {
     /** Returns the current payouts of {@code keys}, and omits the keys that are proven absent. */
     List<AuditRecord> lookUpPayouts(List<String> keys);
 
-    /** Returns a return of {@code receipt} that has no key. With {@code isExpected}, it also searches outside the scans. */
-    default Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
-        return Optional.empty();
+    /** Returns the returns of {@code receipt} that have no key. With {@code isExpected}, it also searches outside the scans. */
+    default List<AuditRecord> findKeylessReturns(AuditRecord receipt, boolean isExpected) {
+        return List.of();
     }
 
-    /** Returns the receipts of the scanned returns that {@link #findKeylessReturn} has not found, or else those returns. */
+    /** Returns the receipts of the scanned returns that {@link #findKeylessReturns} has not found, or else those returns. */
     default List<AuditRecord> listUnjoinedRecords() {
         return List.of();
     }

@@ -135,7 +135,7 @@ final class Auditor {
 
     private void addKeylessReturn(KeyRecords key, boolean isExpected) {
         for (AuditRecord receipt : key.receipts) {
-            sources.findKeylessReturn(receipt, isExpected).ifPresent(key::add);
+            sources.findKeylessReturns(receipt, isExpected).forEach(key::add);
         }
     }
 

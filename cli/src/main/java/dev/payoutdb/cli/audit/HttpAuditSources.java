@@ -114,12 +114,12 @@ record HttpAuditSources(
     }
 
     @Override
-    public Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
+    public List<AuditRecord> findKeylessReturns(AuditRecord receipt, boolean isExpected) {
         KeylessReturns returns = keylessReturns.get(receipt.providerIndex());
         if (isExpected) {
             returns.scanLog();
         }
-        return returns.findReturn(receipt.receiptId());
+        return returns.findReturns(receipt.receiptId());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.audit;
 
+import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.model.PayoutState;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,22 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The payout and the receipts of one key. */
 final class KeyRecords {
+    /** The money that a return has brought back. */
+    record ReturnedAmount(long amountMinor, String currency) {}
+
     final String key;
     final List<AuditRecord> receipts = new ArrayList<>(1);
 
     @Nullable
     AuditRecord payout;
 
-    /** The first return in the log. A return is no arrival. */
-    @Nullable
-    AuditRecord bankReturn;
+    /** A return is no arrival. */
+    final List<AuditRecord> returns = new ArrayList<>(0);
 
     /** While {@link #isPaidAndReplaced}: the furthest known payout of the chain of replacements. */
     @Nullable
     AuditRecord replacement;
 
     private boolean hasSeveralPayouts;
-    private final List<String> returnIds = new ArrayList<>(0);
     private final List<AuditRecord> invalidReceipts = new ArrayList<>(0);
 
     KeyRecords(String key) {
@@ -34,9 +36,8 @@ final class KeyRecords {
         if (!record.isValid()) {
             invalidReceipts.add(record);
         } else if (record.isReceipt() && record.isReturn()) {
-            bankReturn = bankReturn == null ? record : bankReturn;
-            if (!returnIds.contains(record.receiptId())) {
-                returnIds.add(record.receiptId());
+            if (returns.stream().noneMatch(record::isSameReturn)) {
+                returns.add(record);
             }
         } else if (record.isReceipt()) {
             receipts.add(record);
@@ -54,7 +55,41 @@ final class KeyRecords {
     }
 
     boolean hasValidRecord() {
-        return payout != null || bankReturn != null || !receipts.isEmpty();
+        return payout != null || !returns.isEmpty() || !receipts.isEmpty();
+    }
+
+    /** Returns the receipt that the payout has recorded, or else the first. {@code receipts} must not be empty. */
+    private AuditRecord selectOwnReceipt() {
+        return receipts.stream()
+                .filter(receipt -> payout != null && receipt.receiptId().equals(payout.receiptId()))
+                .findFirst()
+                .orElse(receipts.getFirst());
+    }
+
+    /** Returns the receipt that {@code bankReturn} names, or else the payout's own. Without any, it returns {@code bankReturn}. */
+    private AuditRecord selectReturnedReceipt(AuditRecord bankReturn) {
+        return receipts.isEmpty()
+                ? bankReturn
+                : receipts.stream().filter(bankReturn::namesReceipt).findFirst().orElseGet(this::selectOwnReceipt);
+    }
+
+    /** A return that states no amount or currency has that of the payment. */
+    ReturnedAmount getReturnedAmount(AuditRecord bankReturn) {
+        AuditRecord payment = selectReturnedReceipt(bankReturn);
+        return new ReturnedAmount(
+                bankReturn.amountMinor() == 0 ? payment.amountMinor() : bankReturn.amountMinor(),
+                bankReturn.currency().isEmpty() ? payment.currency() : bankReturn.currency());
+    }
+
+    private boolean isWholeReturn(AuditRecord bankReturn) {
+        AuditRecord payment = selectReturnedReceipt(bankReturn);
+        return getReturnedAmount(bankReturn).equals(new ReturnedAmount(payment.amountMinor(), payment.currency()));
+    }
+
+    /** As in the database, only one return of the whole amount undoes {@code receipt}. */
+    private boolean isReturned(AuditRecord receipt) {
+        return returns.stream()
+                .anyMatch(bankReturn -> selectReturnedReceipt(bankReturn).equals(receipt) && isWholeReturn(bankReturn));
     }
 
     /** Returns whether a receipt exists that the payout, when it was read, did not reflect yet. */
@@ -63,7 +98,9 @@ final class KeyRecords {
                 && (payout == null
                         || payout.state() == PayoutState.PENDING
                         || payout.state() == PayoutState.UNCERTAIN
-                        || (bankReturn != null && payout.state() == PayoutState.PAID));
+                        || (!returns.isEmpty()
+                                && payout.state() == PayoutState.PAID
+                                && isReturned(selectOwnReceipt())));
     }
 
     /** Returns whether the payout may be in a request that a slow bank has not answered yet. */
@@ -73,14 +110,15 @@ final class KeyRecords {
 
     /** Returns whether the payout has recorded a return that the log, when it was read, did not show. */
     boolean isReturnMissing() {
-        return payout != null && payout.isReturn() && bankReturn == null;
+        return payout != null
+                && payout.isReturn()
+                && (receipts.isEmpty() ? returns.isEmpty() : !isReturned(selectOwnReceipt()));
     }
 
     boolean isPaidAndReplaced() {
         return payout != null
                 && !payout.replacedBy().isEmpty()
-                && bankReturn == null
-                && receipts.stream().anyMatch(receipt -> receipt.state() == PayoutState.PAID);
+                && receipts.stream().anyMatch(receipt -> receipt.state() == PayoutState.PAID && !isReturned(receipt));
     }
 
     /** Returns whether the payout claims a receipt that the log, when it was read, did not show. */
@@ -118,24 +156,42 @@ final class KeyRecords {
                                     .map(KeyRecords::describeReceipt)
                                     .collect(Collectors.joining("; "))));
         }
-        if (returnIds.size() > Math.max(1, arrivalCount) && !key.isEmpty()) {
+        for (AuditRecord bankReturn : returns) {
+            if (!isWholeReturn(bankReturn)) {
+                ReturnedAmount amount = getReturnedAmount(bankReturn);
+                findings.add(new Finding(
+                        Finding.Kind.DIFFERING_AMOUNT,
+                        key,
+                        "%s, and receipt %s returned %s %s"
+                                .formatted(
+                                        describeReceipt(selectReturnedReceipt(bankReturn)),
+                                        bankReturn.receiptId(),
+                                        Text.formatAmount(amount.amountMinor(), amount.currency()),
+                                        amount.currency())));
+            }
+        }
+        if (returns.size() > Math.max(1, arrivalCount) && !key.isEmpty()) {
             findings.add(new Finding(
                     Finding.Kind.DIFFERING_RECORD,
                     key,
-                    "the log has %d returns, more than its payments, and the sums have only the first: %s"
+                    "the log has %d returns, more than its payments: %s"
                             .formatted(
-                                    returnIds.size(),
-                                    returnIds.stream().limit(10).toList())));
+                                    returns.size(),
+                                    returns.stream()
+                                            .limit(10)
+                                            .map(AuditRecord::receiptId)
+                                            .toList())));
         }
         if (payout == null) {
             if (!receipts.isEmpty()) {
                 findings.add(
                         new Finding(Finding.Kind.RECEIPT_WITHOUT_PAYOUT, key, describeReceipt(receipts.getFirst())));
-            } else if (bankReturn != null) {
+            } else if (!returns.isEmpty()) {
                 findings.add(new Finding(
                         Finding.Kind.RECEIPT_WITHOUT_PAYOUT,
                         key,
-                        "receipt %s is the return of a payment that the log lacks".formatted(bankReturn.receiptId())));
+                        "receipt %s is the return of a payment that the log lacks"
+                                .formatted(returns.getFirst().receiptId())));
             }
         } else if (isReceiptMissing()) {
             findings.add(new Finding(
@@ -181,21 +237,18 @@ final class KeyRecords {
     }
 
     private void compareReceipts(AuditRecord payout, List<Finding> findings) {
-        AuditRecord ownReceipt = receipts.getFirst();
+        AuditRecord ownReceipt = selectOwnReceipt();
         for (AuditRecord receipt : receipts) {
             if (receipt.amountMinor() != payout.amountMinor()
                     || !receipt.currency().equals(payout.currency())) {
                 findings.add(createDifference(Finding.Kind.DIFFERING_AMOUNT, payout, receipt));
-            }
-            if (receipt.receiptId().equals(payout.receiptId())) {
-                ownReceipt = receipt;
             }
         }
         if (isPayoutBehind()) {
             findings.add(createDifference(Finding.Kind.UNRECORDED_RECEIPT, payout, ownReceipt));
             return;
         }
-        PayoutState bankResult = bankReturn == null ? ownReceipt.state() : PayoutState.DECLINED;
+        PayoutState bankResult = isReturned(ownReceipt) ? PayoutState.DECLINED : ownReceipt.state();
         boolean resultsAgree =
                 bankResult == PayoutState.DECLINED ? payout.isClosedUnpaid() : payout.state() == bankResult;
         if (!resultsAgree

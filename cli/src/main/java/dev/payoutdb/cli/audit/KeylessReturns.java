@@ -7,17 +7,17 @@ import dev.payoutdb.client.ProviderClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One provider's returns that name only the returned receipt, and that neither a join nor a lookup by key can find. It is thread-safe. */
 final class KeylessReturns {
     private final ProviderClient provider;
     private final int providerIndex;
-    private final Map<String, AuditRecord> returnsByReturnedId = new ConcurrentHashMap<>();
+    private final Map<String, List<AuditRecord>> returnsByReturnedId = new ConcurrentHashMap<>();
 
     /** The returned receipts of those returns that the audit covers, and of those that it has joined with a key. */
     private final Set<String> coveredIds = ConcurrentHashMap.newKeySet();
@@ -56,7 +56,7 @@ final class KeylessReturns {
                 }
             });
         }
-        openIds.forEach(receiptId -> records.add(requireNonNull(returnsByReturnedId.get(receiptId))));
+        openIds.forEach(receiptId -> records.addAll(requireNonNull(returnsByReturnedId.get(receiptId))));
         return records;
     }
 
@@ -64,8 +64,12 @@ final class KeylessReturns {
     boolean addIfKeyless(ProviderClient.Receipt receipt) {
         boolean isKeyless = receipt.isReturn() && receipt.idempotencyKey().isEmpty();
         if (isKeyless) {
-            returnsByReturnedId.putIfAbsent(
-                    receipt.returnedReceiptId(), AuditRecord.fromReceipt(receipt, providerIndex));
+            returnsByReturnedId.merge(
+                    receipt.returnedReceiptId(),
+                    List.of(AuditRecord.fromReceipt(receipt, providerIndex)),
+                    (known, added) -> Stream.concat(known.stream(), added.stream())
+                            .distinct()
+                            .toList());
         }
         return isKeyless;
     }
@@ -78,11 +82,11 @@ final class KeylessReturns {
         }
     }
 
-    Optional<AuditRecord> findReturn(String returnedReceiptId) {
-        AuditRecord bankReturn = returnsByReturnedId.get(returnedReceiptId);
-        if (bankReturn != null) {
+    List<AuditRecord> findReturns(String returnedReceiptId) {
+        List<AuditRecord> returns = returnsByReturnedId.getOrDefault(returnedReceiptId, List.of());
+        if (!returns.isEmpty()) {
             joinedIds.add(returnedReceiptId);
         }
-        return Optional.ofNullable(bankReturn);
+        return returns;
     }
 }

@@ -107,8 +107,8 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
     }
 
     @Override
-    public Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
-        return all.findKeylessReturn(receipt, isExpected);
+    public List<AuditRecord> findKeylessReturns(AuditRecord receipt, boolean isExpected) {
+        return all.findKeylessReturns(receipt, isExpected);
     }
 
     @Override

@@ -10,7 +10,6 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,7 +62,7 @@ class AuditorTest {
         }
         sources.laterRecords.addAll(sources.receipts);
         sources.laterRecords.add(new AuditRecord(
-                true, "twice", "w1", 5, "USD", PayoutState.PAID, "later", false, "", false, "", false, false, 0));
+                true, "twice", "w1", 5, "USD", PayoutState.PAID, "later", false, "", false, "", false, false, 0, ""));
         assertThat(runAudit(Duration.ZERO).findings())
                 .map(finding -> finding.kind() + " " + finding.idempotencyKey())
                 .containsExactly("duplicate twice");
@@ -104,7 +103,8 @@ class AuditorTest {
                         "",
                         false,
                         false,
-                        0),
+                        0,
+                        ""),
                 new AuditRecord(
                         true,
                         "returned",
@@ -119,14 +119,15 @@ class AuditorTest {
                         "",
                         false,
                         false,
-                        0)));
+                        0,
+                        "receipt-returned")));
         assertThat(runAudit(Duration.ZERO).findings()).isEmpty();
     }
 
     @Test
     void waitsForUncertainPayoutThatSlowBankThenPays() throws Exception {
         sources.payouts.add(new AuditRecord(
-                false, "slow", "w1", 5, "USD", PayoutState.UNCERTAIN, "", false, "", false, "", true, false, 0));
+                false, "slow", "w1", 5, "USD", PayoutState.UNCERTAIN, "", false, "", false, "", true, false, 0, ""));
         sources.laterRecords.addAll(
                 List.of(createPayout("slow", 5, PayoutState.PAID), createReceipt("slow", 5, PayoutState.PAID)));
         assertThat(runAudit(Duration.ofMinutes(1)).findings()).isEmpty();
@@ -137,7 +138,21 @@ class AuditorTest {
         sources.payouts.add(createPayout("imported", 5, PayoutState.PAID));
         sources.laterRecords.add(createReceipt("imported", 5, PayoutState.PAID));
         sources.keylessReturn = new AuditRecord(
-                true, "", "", 0, "", PayoutState.DECLINED, "return", false, "", true, "", false, false, 0);
+                true,
+                "",
+                "",
+                0,
+                "",
+                PayoutState.DECLINED,
+                "return",
+                false,
+                "",
+                true,
+                "",
+                false,
+                false,
+                0,
+                "receipt-imported");
         assertThat(runAudit(Duration.ZERO).findings())
                 .map(finding -> finding.kind() + " " + finding.idempotencyKey())
                 .containsExactly("unrecorded_receipt imported");
@@ -169,7 +184,8 @@ class AuditorTest {
                         "",
                         true,
                         false,
-                        0),
+                        0,
+                        ""),
                 createPayout("queued", 5, PayoutState.PENDING)));
         AuditReport report = runAudit(Duration.ZERO);
         assertThat(report.balanced()).isFalse();
@@ -216,20 +232,65 @@ class AuditorTest {
                         "",
                         false,
                         false,
-                        0)));
+                        0,
+                        "receipt-first")));
         assertThat(runAudit(Duration.ZERO).findings())
                 .map(Finding::kind)
                 .containsExactly(Finding.Kind.UNRECORDED_RECEIPT);
 
         sources.laterRecords.add(new AuditRecord(
-                false, "first", "w1", 5, "USD", PayoutState.DECLINED, "", false, "", true, "second", false, false, 0));
+                false,
+                "first",
+                "w1",
+                5,
+                "USD",
+                PayoutState.DECLINED,
+                "",
+                false,
+                "",
+                true,
+                "second",
+                false,
+                false,
+                0,
+                ""));
         AuditReport report = runAudit(Duration.ZERO);
         assertThat(report.balanced()).isTrue();
         assertThat(report.currencies().getFirst().returnedMinor()).isEqualTo(5);
     }
 
+    @Test
+    void findsReplacedPayoutOfWhichOnlyAPartWasReturned() throws Exception {
+        sources.payouts.addAll(List.of(
+                createReplacedPayout("first", PayoutState.PAID, "second"),
+                createPayout("second", 5, PayoutState.PAID)));
+        sources.receipts.addAll(List.of(
+                createReceipt("first", 5, PayoutState.PAID),
+                createReceipt("second", 5, PayoutState.PAID),
+                new AuditRecord(
+                        true,
+                        "first",
+                        "w1",
+                        1,
+                        "USD",
+                        PayoutState.DECLINED,
+                        "return",
+                        false,
+                        "",
+                        true,
+                        "",
+                        false,
+                        false,
+                        0,
+                        "receipt-first")));
+        assertThat(runAudit(Duration.ZERO).findings())
+                .map(Finding::kind)
+                .containsExactly(Finding.Kind.DIFFERING_AMOUNT, Finding.Kind.PAID_AND_REPLACED);
+    }
+
     private static AuditRecord createReplacedPayout(String key, PayoutState state, String replacedBy) {
-        return new AuditRecord(false, key, "w1", 5, "USD", state, "", false, "", false, replacedBy, false, false, 0);
+        return new AuditRecord(
+                false, key, "w1", 5, "USD", state, "", false, "", false, replacedBy, false, false, 0, "");
     }
 
     private AuditReport runAudit(Duration settleTimeout) throws Exception {
@@ -242,12 +303,27 @@ class AuditorTest {
     }
 
     private static AuditRecord createPayout(String key, long amountMinor, PayoutState state) {
-        return new AuditRecord(false, key, "w1", amountMinor, "USD", state, "", false, "", false, "", false, false, 0);
+        return new AuditRecord(
+                false, key, "w1", amountMinor, "USD", state, "", false, "", false, "", false, false, 0, "");
     }
 
     private static AuditRecord createReceipt(String key, long amountMinor, PayoutState result) {
         return new AuditRecord(
-                true, key, "w1", amountMinor, "USD", result, "receipt-" + key, false, "", false, "", false, false, 0);
+                true,
+                key,
+                "w1",
+                amountMinor,
+                "USD",
+                result,
+                "receipt-" + key,
+                false,
+                "",
+                false,
+                "",
+                false,
+                false,
+                0,
+                "");
     }
 
     private static final class FakeSources implements AuditSources {
@@ -260,8 +336,8 @@ class AuditorTest {
         AuditRecord keylessReturn;
 
         @Override
-        public Optional<AuditRecord> findKeylessReturn(AuditRecord receipt, boolean isExpected) {
-            return Optional.ofNullable(keylessReturn);
+        public List<AuditRecord> findKeylessReturns(AuditRecord receipt, boolean isExpected) {
+            return Stream.ofNullable(keylessReturn).toList();
         }
 
         @Override

@@ -176,6 +176,80 @@ class InvalidReceiptTest {
                 .anyMatch(detail -> detail.contains("2 returns"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "--before=2027-01-01"})
+    void sumsEveryPartialReturnAndKeepsThePayoutPaid(String option) throws IOException {
+        List<String> log = List.of(VALID, formatReturn("r2", "r1", 15), formatReturn("r3", "r1", 20));
+
+        JsonNode report = option.isEmpty() ? runAudit(log) : runAudit(log, 4, option);
+
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("35");
+        assertThat(report.findValuesAsText("difference_minor")).containsExactly("-35");
+        assertThat(report.findValuesAsText("kind"))
+                .containsExactly("differing_amount", "differing_amount", "differing_record");
+    }
+
+    @Test
+    void reportsPartialReturnAsDifferingAmount() throws IOException {
+        JsonNode report = runAudit(List.of(VALID, formatReturn("r2", "r1", 15)));
+
+        assertThat(report.findValuesAsText("kind")).containsExactly("differing_amount");
+        assertThat(report.findValuesAsText("detail")).singleElement().asString().contains("0.15 USD", "1.00 USD");
+    }
+
+    @Test
+    void sumsReturnsOfBothPaymentsOfOneKey() throws IOException {
+        JsonNode report = runAudit(List.of(
+                VALID,
+                VALID.replace("r1", "r2").replace("100", "70"),
+                formatKeylessReturn("r3", "r2"),
+                formatReturn("r4", "r1", 100)));
+
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("170");
+    }
+
+    @Test
+    void keepsPayoutPaidAfterReturnOfItsDuplicate() throws IOException {
+        JsonNode report = runAudit(List.of(VALID, VALID.replace("r1", "r2"), formatReturn("r3", "r2", 100)));
+
+        assertThat(report.findValuesAsText("kind")).containsExactly("duplicate");
+    }
+
+    @Test
+    void findsSecondKeylessReturnOfOnePayment() throws IOException {
+        JsonNode report = runAudit(List.of(VALID, formatKeylessReturn("r2", "r1"), formatKeylessReturn("r3", "r1")));
+
+        assertThat(report.findValuesAsText("detail")).anyMatch(detail -> detail.contains("2 returns"));
+    }
+
+    private static String formatReturn(String receiptId, String returnedReceiptId, long amountMinor) {
+        return VALID.replace("r1", receiptId)
+                .replace("100", Long.toString(amountMinor))
+                .replace("\"paid\"", "\"returned\", \"returned_receipt_id\": \"%s\"".formatted(returnedReceiptId));
+    }
+
+    private static String formatKeylessReturn(String receiptId, String returnedReceiptId) {
+        return "{\"receipt_id\": \"%s\", \"result\": \"returned\", \"returned_receipt_id\": \"%s\"}"
+                .formatted(receiptId, returnedReceiptId);
+    }
+
+    @Test
+    void refusesTwoUrlsOfOneLog() throws IOException {
+        String receipt = VALID.replace("}", ", \"received_at\": \"2027-02-01T09:00:00Z\"}");
+        HttpServer retired = startServer(List.of(receipt));
+        try {
+            String option = formatRetiredOption(retired);
+
+            assertThat(runCommand(List.of(receipt), option).expectExit(2).errorOutput())
+                    .contains("same log");
+            assertThat(runAudit(List.of(receipt.replace("T09", "T10")), 4, option)
+                            .findValuesAsText("kind"))
+                    .containsExactly("duplicate");
+        } finally {
+            retired.stop(0);
+        }
+    }
+
     @Test
     void findsKeylessReturnWhoseReceiptIsOutsideTheAudit() throws IOException {
         String bankReturn = "{\"receipt_id\": \"r3\", \"result\": \"returned\", \"returned_receipt_id\": \"r2\"}";
@@ -262,24 +336,26 @@ class InvalidReceiptTest {
     }
 
     private JsonNode runAudit(List<String> log, int expectedExitCode, String... options) throws IOException {
+        return runCommand(log, options).expectExit(expectedExitCode).parseJson();
+    }
+
+    private CommandRun runCommand(List<String> log, String... options) throws IOException {
         HttpServer server = startServer(log);
         try {
             String url = "http://127.0.0.1:" + server.getAddress().getPort();
             Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
             return CommandRun.run(Stream.concat(
-                                    Stream.of(
-                                            "audit",
-                                            "--json",
-                                            "--settle-timeout=0",
-                                            "--retry-timeout=1",
-                                            "--url=" + url,
-                                            "--token-file=" + tokenFile,
-                                            "--provider-url=" + url,
-                                            "--provider-token-file=" + tokenFile),
-                                    Stream.of(options))
-                            .toArray(String[]::new))
-                    .expectExit(expectedExitCode)
-                    .parseJson();
+                            Stream.of(
+                                    "audit",
+                                    "--json",
+                                    "--settle-timeout=0",
+                                    "--retry-timeout=1",
+                                    "--url=" + url,
+                                    "--token-file=" + tokenFile,
+                                    "--provider-url=" + url,
+                                    "--provider-token-file=" + tokenFile),
+                            Stream.of(options))
+                    .toArray(String[]::new));
         } finally {
             server.stop(0);
         }
