@@ -11,3 +11,5 @@
 **Cost.** While a shard is down, those rows are checked twice.
 
 **Test.** `UnansweredCheckTest.waitsForUnavailableSpellingIfLaterBatchHasKnownAccount`.
+
+**Superseded.** The rule for a first payroll could pay twice, and [was removed](first-payroll-pays-retyped-row.md).

@@ -11,3 +11,5 @@
 **What remains.** That is evidence, and no proof. Take a file of 100 or more new workers and a few retyped rows, whose earlier spellings are all on unavailable shards. Those rows are paid again: the available shards cannot tell them from the others. And a numeric ID that is part of its key has about 12 spellings, so such rows are rarely fully checked, and their file still waits.
 
 **Tests.** `UnansweredCheckTest.skipsUnavailableSpellingOnlyInLargeFileOfNewAccounts`. `paysNoRetypedRowAmongNewAccountsWhileItsEarlierSpellingIsUnavailable` is expected to fail.
+
+**Superseded.** The rule for a first payroll could pay twice, and [was removed](first-payroll-pays-retyped-row.md).

@@ -13,6 +13,6 @@ because a rewritten column shows in other rows. A short file, or one retyped row
 
 **Cost.** While a shard is down, `pay` holds back some first payments that the API would accept. A new account needs up to two more shards, and usually all if its ID is numeric and part of its key.
 This undoes part of [an earlier fix](one-shard-stops-a-file-with-own-keys.md) for a first payroll: with one of two shards down, 1,275 of 10,000 new accounts were paid, where the API accepts 2,513. Accounts that have a payout are not affected.
-[A later fix](first-payroll-waits-for-other-spellings.md) removed that cost for most large first payrolls.
+[A later fix](first-payroll-waits-for-other-spellings.md) removed that cost for most large first payrolls, and [was undone](first-payroll-pays-retyped-row.md).
 
 **Test.** `UnansweredCheckTest.paysNoNewAccountWhileAnotherSpellingIsUnavailable`.

@@ -32,7 +32,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -55,9 +54,6 @@ final class EarlierPayments {
 
     /** The first rows are compared with a longer history, which finds a rewritten file of years ago. */
     private static final int LONG_HISTORY_ROW_COUNT = 100;
-
-    /** This many fully checked rows of new accounts, and no known account, identify a first payroll. */
-    private static final int MIN_NEW_ACCOUNT_ROW_COUNT = 100;
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int LONG_HISTORY_LENGTH = 2_000;
@@ -88,15 +84,6 @@ final class EarlierPayments {
     private volatile boolean hasSamplePassed;
     private volatile boolean hasRefusedRow;
     private volatile boolean hasStoredRow;
-
-    /** Whether every row has been looked up once. Until then, a later row may still set {@link #hasKnownAccount}. */
-    private volatile boolean isFileCheckComplete;
-
-    /** Whether an account of the file has a payout, under any spelling. */
-    private volatile boolean hasKnownAccount;
-
-    /** The rows of accounts without payouts whose lookups were all answered. */
-    private final AtomicInteger newAccountRowCount = new AtomicInteger();
 
     EarlierPayments(PayrollOptions options, boolean derivesKeys, List<String> ignoredColumns) {
         payRun = options.payRun;
@@ -207,7 +194,6 @@ final class EarlierPayments {
                     CONCURRENT_BATCH_COUNT,
                     checker);
         } while (stopCause.get() == null && relatedRunCount != cancelledRuns.countRelatedRuns());
-        isFileCheckComplete = stopCause.get() == null;
         return stopCause.get();
     }
 
@@ -288,31 +274,18 @@ final class EarlierPayments {
         return errors;
     }
 
-    /**
-     * Makes the row of a new account wait for its unanswered spellings, unless the file is a first payroll. One that was paid under other
-     * spellings shows that in its fully checked rows, because a hash decides which rows those are.
-     */
-    private void addSpellingErrors(
+    /** Makes the row of a new account wait for its unanswered spellings. Only their shards can tell it from a retyped row. */
+    private static void addSpellingErrors(
             List<PayrollRow> rows,
             Map<String, List<String>> histories,
             Map<Long, Problem> spellingErrors,
             Map<Long, Problem> errors) {
-        if (histories.values().stream().anyMatch(history -> !history.isEmpty())) {
-            hasKnownAccount = true;
-        }
         for (PayrollRow row : rows) {
             if (!requireNonNull(histories.get(row.request().accountId())).isEmpty()) {
                 spellingErrors.remove(row.rowNumber());
-            } else if (!errors.containsKey(row.rowNumber()) && !spellingErrors.containsKey(row.rowNumber())) {
-                newAccountRowCount.incrementAndGet();
             }
         }
-        if (!isFileCheckComplete
-                || newAccountRowCount.get() < MIN_NEW_ACCOUNT_ROW_COUNT
-                || hasKnownAccount
-                || cancelledRuns.countRelatedRuns() > 0) {
-            spellingErrors.forEach(errors::putIfAbsent);
-        }
+        spellingErrors.forEach(errors::putIfAbsent);
     }
 
     /** Removes the error of each row that has a payout, because its submission is a replay. */
@@ -552,9 +525,6 @@ final class EarlierPayments {
                 errors.putIfAbsent(row.rowNumber(), error);
             }
             List<String> history = requireNonNullElse(results.get(index).idempotencyKeys(), List.of());
-            if (!history.isEmpty()) {
-                hasKnownAccount = true;
-            }
             for (String key : selectSimilarKeys(row.request(), history)) {
                 // IDs that differ in case may also be those of two workers.
                 candidates.add(new Candidate(
@@ -600,9 +570,6 @@ final class EarlierPayments {
                 }
             } catch (PayoutdbException error) {
                 errors.putIfAbsent(candidate.row().rowNumber(), error.getProblem());
-            }
-            if (payout != null) {
-                hasKnownAccount = true;
             }
         }
         for (int index = 0; index < results.size(); index++) {
