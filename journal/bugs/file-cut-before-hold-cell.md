@@ -12,4 +12,12 @@
 
 **Tests.** `PayrollFileTest.refusesLastInstructionCellWithoutLineBreak`. `refusesFileCutInsideLastHolderName` is expected to fail.
 
-**What remains.** A cut `holder_name` or `reference` is accepted.
+**What remains.** A cut `holder_name` or `reference` is accepted. The amount and the account are whole, and the key is the same, so the whole file pays nothing twice.
+
+No check of the file can close that without refusing ordinary files. One that was cut to `Ann Exam` equals, byte for byte, a whole file whose last worker has that name.
+
+| Attempt | Result |
+|---|---|
+| Require a final line break after those columns too | Built, and the test's file was refused. Undone, because CSV needs no final line break, and one of the two is the last column in the documented order. Every such whole file would be refused. |
+| Compare the cell with the account's earlier payouts, or with the other rows | Not built. A new account has no earlier name, and `Invoice 1` beside `Invoice 12` is ordinary. |
+| A control total | It covers only the count and the amounts. |

@@ -27,7 +27,7 @@ final class AddedKeys {
     private static final int LOOKUP_BATCH_SIZE = 5_000;
 
     /** After this long without progress, the run's missing rows count as rejected or abandoned. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+    static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 

@@ -53,6 +53,7 @@ public final class PayCommand extends ClientCommand {
     private static final int PREVIEW_ROW_COUNT = 10;
 
     private final RouterDelay routerDelay = new RouterDelay();
+    private final ManifestGuard manifestGuard = new ManifestGuard();
 
     @Parameters(paramLabel = "FILE")
     private Path path;
@@ -276,6 +277,10 @@ public final class PayCommand extends ClientCommand {
     private List<Result> submitRows(PayoutdbClient client, EarlierPayments earlierPayments, List<PayrollRow> rows) {
         Map<Long, Problem> errors = earlierPayments.checkRows(client, rows);
         Map<String, String> unmarkedKeys = findMarkedReplacedKeys(client, rows);
+        long startedAtNanos = System.nanoTime();
+        manifestGuard
+                .findError(client)
+                .ifPresent(error -> rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error)));
         // The batches share no session, so a forced failover cannot invalidate a token.
         Iterator<Result> results = client.openSession()
                 .submitPayouts(rows.stream()
@@ -287,6 +292,10 @@ public final class PayCommand extends ClientCommand {
         for (PayrollRow row : rows) {
             Problem error = errors.get(row.rowNumber());
             rowResults.add(error == null ? results.next() : new Result(null, error));
+        }
+        if (rowResults.stream()
+                .anyMatch(result -> result.payout() != null && !result.payout().replayed())) {
+            manifestGuard.recordProgress(startedAtNanos);
         }
         return rowResults;
     }
@@ -330,8 +339,11 @@ public final class PayCommand extends ClientCommand {
         ManifestResult result = payRun.registerKeys(keys, false);
         if (result.accepted()) {
             // A later file may have paid a row that this file registered and has not sent yet.
-            if (payRun.getManifestStatus().version() > 1) {
+            long version = payRun.getManifestStatus().version();
+            if (version > 1) {
                 resumeFile(client, payRunId, payroll, problems);
+            } else {
+                manifestGuard.setComparedVersion(payRunId, version);
             }
             return;
         }
@@ -356,7 +368,7 @@ public final class PayCommand extends ClientCommand {
     }
 
     /** Compares the rows again whenever another file has added its keys in the meantime. */
-    private static void addKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
+    private void addKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
             throws IOException, InterruptedException {
         PayRunClient payRun = client.openSession().openPayRun(payRunId);
         while (true) {
@@ -364,13 +376,16 @@ public final class PayCommand extends ClientCommand {
             compareWithRun(client, payRunId, payroll, problems);
             Iterable<String> keys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
             if (problems.getCount() > 0 || payRun.addKeys(keys, version).accepted()) {
+                // The reservation and the key set take at most one version each.
+                manifestGuard.setComparedVersion(
+                        payRunId, Math.min(payRun.getManifestStatus().version(), version + 2));
                 return;
             }
         }
     }
 
     /** As {@link #addKeys}, for a file whose keys the run already has. */
-    private static void resumeFile(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
+    private void resumeFile(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
             throws IOException, InterruptedException {
         PayRunClient payRun = client.openSession().openPayRun(payRunId);
         while (true) {
@@ -381,6 +396,7 @@ public final class PayCommand extends ClientCommand {
             long version = AddedKeys.awaitOtherFiles(payRun, unsentCount);
             compareWithRun(client, payRunId, payroll, problems);
             if (problems.getCount() > 0 || payRun.incrementManifestVersion(version)) {
+                manifestGuard.setComparedVersion(payRunId, version + 1);
                 return;
             }
         }

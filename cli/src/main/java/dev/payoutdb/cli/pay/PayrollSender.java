@@ -144,6 +144,7 @@ final class PayrollSender {
 
     private boolean endsJob(Problem error) {
         return RowResults.isAuthorizationError(error)
+                || error.code().equals(ManifestGuard.MANIFEST_CHANGED_CODE)
                 || (error.isTransient() && consecutiveFailureCount >= MAX_CONSECUTIVE_REFUSALS && isTimedOut());
     }
 
