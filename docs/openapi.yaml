@@ -1451,7 +1451,7 @@ components:
           type: string
           enum: [stopped, cancelled_earlier, undecided, too_late, superseded]
         conflict:
-          description: Present while a receipt conflicts with the payout or its resolution, and no operator has settled that.
+          description: Present while a receipt conflicts with the payout or its resolution, or its chain of replacements has a second payment, and no operator has settled that.
           type: boolean
         conflict_settlement: {$ref: '#/components/schemas/Attribution'}
         conflicting_receipts:
@@ -1470,7 +1470,7 @@ components:
               amount_minor: {type: [integer, 'null'], format: int64}
               currency: {type: [string, 'null']}
         late_receipt:
-          description: Present if a receipt arrived after an operator had closed the payout with another result.
+          description: Present if a receipt arrived after the payout was cancelled, or resolved with another result.
           type: boolean
         replayed: {type: boolean, description: In the reply to a submission only.}
     Results:

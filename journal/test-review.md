@@ -160,6 +160,19 @@ These gaps remain:
 - `ModelPrimary` has its own batching, so the gateway's tests of isolation partly test that model.
 - `uncertain-without-cause` excuses five sole rejections in an [outage](bugs/funds-end-during-isolation.md), and any refusals [after a false one](bugs/untrusted-rejections-make-backlog-uncertain.md).
 
+## Lost resolutions, and the assertions removed since 0.4.0
+
+A model that had written none of them read the test changes of `8ef269b9`, and the lines that five tests have lost since `31fd3e8b`.
+
+| Test | Verdict |
+|---|---|
+| `LostOrdersTest.stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` | As strict until the resume. Nothing covered a reissue without the replay after it, which [guessed a run](bugs/reissue-joins-guessed-run.md). That has a test now. |
+| `WagePropertyTest` | Stricter: a reissue names no run, as in the product, so `findPayRunRefusal` no longer hides a missing countermand. Its new filter of empty run IDs loosens nothing, because the runs' owed totals must still equal the wage's. |
+| `ReceiptReadTest` | As strict. The three assertions only moved, with the same load and limits. |
+| `ApiServerTest` | As strict. The stream's assertion uses a helper, and the loop is a class of its own. |
+| `DataDirectoryTest`, `StateMigrationTest` | As strict. The versions rose by one, and the first opens both earlier ones. |
+| `HttpBankProviderTest` | Changed behavior: a silent bank gets exactly two expectations instead of one. The test now also requires that no body follows the first, and two answered requests. The test of unusable replies has the same assertions. |
+
 ## The console test counted rows during a page change
 
 `console.test.js` once counted 0 uncertain payouts instead of 5. After the click it waited for any table row, and the previous page has rows until the browser's `hashchange` event.

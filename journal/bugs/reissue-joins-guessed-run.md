@@ -6,8 +6,10 @@
 
 **Cause.** A receipt names no run, so the reissue took that of the first original. A payout joins a run only once.
 
-**Fix.** While lost orders are repeated, a replacement that would join a guessed run is refused. It succeeds after the replay of its original.
+**Fix.** A replacement that would join a guessed run is refused. It succeeds after the replay of its original.
 
-**Cost.** One more round of repetitions. After the resume the run is still guessed, if the operator has omitted that replay.
+The first fix refused it only until the resume, so the run was still guessed if the operator had omitted that replay.
 
-**Tests.** `LostOrdersTest.reissuesARebuiltReplacementOnlyInItsOwnPayRun`. `stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` now expects the refusal first, and then the same result as before.
+**Cost.** One more round of repetitions. Without the lost request, the wage needs a new key with `replaces` and a `pay_run_id`.
+
+**Tests.** `LostOrdersTest.reissuesARebuiltReplacementOnlyInItsOwnPayRun` and `guessesNoPayRunForAReissueAfterTheResume`. `stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` now expects the refusal first, and then the same result as before.

@@ -99,20 +99,47 @@ class BackupIT extends AbstractCommandTest {
         runSetUp(() -> {
             startCluster(createOptions().setShardCount(2), "east");
             runCommand(0, "pay", writePayroll(DESTINATION, "whole"), "--pay-run", "whole", "--wait");
-            // A backup has the position that the follower last reported to the router.
-            await().atMost(TIMEOUT)
-                    .until(() -> client.createOperatorClient().listShards().stream()
-                            .allMatch(shard -> shard.nodes().stream()
-                                            .map(node -> node.appliedPosition())
-                                            .distinct()
-                                            .count()
-                                    == 1));
+            awaitFollowers();
             payAndRestoreEarlierBackup();
         });
 
         assertThat(client.openSession().openPayRun("whole").getSummary().mayOmitPayouts())
                 .as("may_omit_payouts")
                 .isFalse();
+    }
+
+    @Test
+    void recordsALostResolutionAsCancelledAfterTheCancellationOfItsRun() throws IOException {
+        startCluster(createOptions().setShardCount(2), "east");
+        runCommand(0, "outbox", "pause", "--all", "--reason", "keep unsent");
+        runCommand(0, "pay", writePayroll(DESTINATION, "wage"), "--pay-run", LOST_RUN);
+        awaitFollowers();
+        Path backup = directory.resolve("backup");
+        runCommand(0, "backup", "create", backup.toString());
+        cluster.destroy("east", "west", "central");
+        restoreAndSignOff(backup);
+        runCommand(0, "pay-run", "cancel", LOST_RUN, "--reason", "wrong file", "--yes");
+        String answers = Files.write(
+                        directory.resolve("answers.csv"),
+                        List.of("idempotency_key,resolve_as,bank_confirmation", "wage,cancelled,case 1"))
+                .toString();
+
+        for (int round = 0; round < 2; round++) {
+            runCommand(0, "uncertain", "resolve", answers, "--reason", "never received", "--yes");
+
+            assertThat(runCommand("payout", "wage", "--json").output()).contains("case 1", "undecided");
+        }
+    }
+
+    /** A backup has the position that the follower last reported to the router. */
+    private void awaitFollowers() {
+        await().atMost(TIMEOUT)
+                .until(() -> client.createOperatorClient().listShards().stream()
+                        .allMatch(shard -> shard.nodes().stream()
+                                        .map(node -> node.appliedPosition())
+                                        .distinct()
+                                        .count()
+                                == 1));
     }
 
     /** A failure of {@code steps} must not count as the expected one. */

@@ -144,11 +144,8 @@ final class ResolveCommand extends OperatorCommand {
             Optional<String> mismatch = bankAnswer.findMismatch(payout);
             if (mismatch.isPresent()) {
                 recordFailure(answer, mismatch.get(), ExitCodes.ATTENTION, terminal);
-            } else if (payout.state() != answer.state()) {
-                boolean mayBeRepetition = (payout.state() == PayoutState.PENDING
-                                || payout.cancellationGroup() == CancellationGroup.STOPPED)
-                        && awaitsLostOrders(operator, payout.commit().shard());
-                String refusal = mayBeRepetition ? "" : findRefusal(answer, payout);
+            } else if (payout.state() != answer.state() || mayLackResolution(operator, payout)) {
+                String refusal = mayLackResolution(operator, payout) ? "" : findRefusal(answer, payout);
                 if (refusal.isEmpty()) {
                     // Only the shard can tell whether the file's version is from its lost records.
                     long version = answer.expectedVersion() == ResolutionFile.CURRENT_VERSION
@@ -165,6 +162,13 @@ final class ResolveCommand extends OperatorCommand {
                 }
             }
         }
+    }
+
+    /** Returns whether {@code payout} may look unsent only because its batch and its resolution are lost. */
+    private boolean mayLackResolution(OperatorClient operator, Payout payout) {
+        return (payout.state() == PayoutState.PENDING || payout.cancellationGroup() == CancellationGroup.STOPPED)
+                && payout.resolution() == null
+                && awaitsLostOrders(operator, payout.commit().shard());
     }
 
     private boolean awaitsLostOrders(OperatorClient operator, int shard) {

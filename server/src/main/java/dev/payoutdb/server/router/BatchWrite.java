@@ -17,9 +17,11 @@ import dev.payoutdb.core.topology.ShardMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ final class BatchWrite {
         timeout = environment.loop().schedule(timeoutMs, this::failUnfinished);
         ShardMap shardMap = environment.getTopology().getShardMap();
         Map<String, PendingWrite> firstWritesByKey = new HashMap<>();
+        Set<String> contendedKeys = new HashSet<>();
         for (int index = 0; index < payouts.size(); index++) {
             PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
             write.creationRefusal = findCreationRefusal(write.request);
@@ -87,6 +90,9 @@ final class BatchWrite {
                 if (first != null) {
                     first.sharesKey = true;
                     write.sharesKey = true;
+                    if (!first.request.getAccountId().equals(write.request.getAccountId())) {
+                        contendedKeys.add(write.request.getIdempotencyKey());
+                    }
                 }
                 sequencesByAccount
                         .computeIfAbsent(write.request.getAccountId(), _ -> createSequence(WriteStage.PAYOUT, write))
@@ -99,14 +105,15 @@ final class BatchWrite {
                 admitted.forEach(this::resumeAccount);
             });
         }
-        startClaims();
+        startClaims(contendedKeys);
     }
 
-    private void startClaims() {
+    /** Several accounts have each of {@code contendedKeys}, and its first write must win, so no check may delay that claim. */
+    private void startClaims(Set<String> contendedKeys) {
         Map<String, WriteSequence> sequencesByKey = new LinkedHashMap<>();
         for (PendingWrite write : admitted) {
             write.checksReplacement = write.needsClaim()
-                    && !write.sharesKey
+                    && !contendedKeys.contains(write.request.getIdempotencyKey())
                     && !write.request.getReplaces().isEmpty();
             if (write.needsClaim() && !dispatcher.tryDelegateClaim(write)) {
                 sequencesByKey
@@ -216,7 +223,10 @@ final class BatchWrite {
                                 createConflict(ConflictFields.findDifference(write.request, result.getPayout()))));
             }
             case STALE_CLAIM -> {
-                if (write.creationRefusal == null) {
+                if (result.getCheckDeferred()) {
+                    write.isCheckDeferred = true;
+                    write.sendCount = 0;
+                } else if (write.creationRefusal == null) {
                     claimAgain(write);
                 } else {
                     finishWrite(write, new Result.Failure<>(write.creationRefusal));

@@ -35,6 +35,9 @@ final class PendingWrite {
     /** The write is sent without a claim until the primary has checked {@code replaces}, because a claim is permanent. */
     boolean checksReplacement;
 
+    /** The last reply asks for another check after the account's earlier writes. */
+    boolean isCheckDeferred;
+
     /** How often the payout itself was sent. Once it was, the network may deliver it at any later time. An answered check of a replacement does not count, because no copy of it can create a payout. */
     int sendCount;
 

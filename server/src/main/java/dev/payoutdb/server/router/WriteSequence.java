@@ -82,10 +82,11 @@ final class WriteSequence {
         }
     }
 
-    /** Ends {@code run}. Its payouts that need a new claim return to the front. */
+    /** Ends {@code run}. Its payouts that need a new claim or another check return to the front. */
     void finishRun(Run run) {
         for (PendingWrite write : run.writes().reversed()) {
-            if (!channel.getStage().isReady(write)) {
+            if (!channel.getStage().isReady(write) || write.isCheckDeferred) {
+                write.isCheckDeferred = false;
                 waiting.addFirst(write);
             }
         }

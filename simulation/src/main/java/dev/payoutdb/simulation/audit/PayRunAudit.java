@@ -131,7 +131,6 @@ final class PayRunAudit {
                 tooLateKeys.add(key);
             }
             if (change.hasCancelledBy()
-                    && (previous == null || !previous.hasCancelledBy())
                     && history.getRecord(change.position())
                             .content()
                             .getOperatorAction()

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -292,9 +292,6 @@ class LostOrdersTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A pay run does not record whether its cancellation preceded the loss",
-            withExceptions = AssertionError.class)
     void reissuesARebuiltReplacementThatFollowedThePayRunsCancellation() {
         PayoutRequest replacement = rebuildReplacement(false, "", () -> {
             writeInPayRun(createRequest(), "run");
@@ -306,6 +303,72 @@ class LostOrdersTest extends ForcedScenario {
 
         assertThat(writeInPayRun(Reissues.createRequest(readPayout(replacement.getIdempotencyKey())), ""))
                 .isInstanceOf(Result.Success.class);
+    }
+
+    @Test
+    void guessesNoPayRunForAReissueAfterTheResume() {
+        PayoutRequest replacement = rebuildReplacement(false, "other");
+        PayoutRequest reissue = Reissues.createRequest(readPayout(replacement.getIdempotencyKey()));
+        resumeOutbox(0);
+
+        assertError(writeInPayRun(reissue, ""), ErrorCode.INVALID_REQUEST);
+
+        writeInPayRun(replacement, "other");
+        assertThat(awaitState(write(createSession(), reissue), PayoutState.PAID)
+                        .getEvidence()
+                        .getPayRunId())
+                .isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void countsARebuiltReplacementAsUnclaimedUnlessItIsAReissue(boolean isReissue, long expectedCount) {
+        start(1);
+        PayoutRequest original = writeUnsentPayout();
+        cancelPayout(original);
+        cluster.runFor(1_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        setBankConnected(true);
+        String originalKey = original.getIdempotencyKey();
+        PayoutRequest replacement = original.toBuilder()
+                .setIdempotencyKey(isReissue ? Reissues.deriveKey(originalKey) : "replacement")
+                .setReplaces(originalKey)
+                .build();
+        awaitReceipts(List.of(write(createSession(), replacement)));
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        confirmAndSignOff();
+
+        assertThat(getUnclaimedRebuiltCount()).isEqualTo(expectedCount);
+        writeInPayRun(replacement, "");
+        assertThat(getUnclaimedRebuiltCount()).isZero();
+    }
+
+    private long getUnclaimedRebuiltCount() {
+        return cluster.getPrimary(0).getNode().getState().getHeader().getUnclaimedRebuiltCount();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void keepsACancellationByKeyInEitherOrderWithThatOfItsPayRun(boolean isRestored, boolean isPayRunFirst) {
+        start(1);
+        writeUnsentPayout();
+        PayoutRequest request = createRequest();
+        writeInPayRun(request, "run");
+        cluster.runFor(3_000);
+        if (isRestored) {
+            ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));
+            awaitPromotionAfter(cluster::healAll);
+            setBankConnected(true);
+            signOffWithoutResume(0);
+        }
+
+        List<Runnable> orders = List.of(this::cancelPayRun, () -> cancelPayout(request));
+        (isPayRunFirst ? orders : orders.reversed()).forEach(Runnable::run);
+
+        assertThat(CancellationGroup.classify(readPayout(request.getIdempotencyKey())))
+                .isEqualTo(CancellationGroup.CANCELLED_EARLIER);
+        setBankConnected(true);
     }
 
     /** The final audit must expect the same result. */

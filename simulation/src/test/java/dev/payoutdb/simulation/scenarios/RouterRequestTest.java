@@ -250,6 +250,50 @@ class RouterRequestTest extends Scenario {
     }
 
     @SeededTest
+    void leavesTheKeyUnclaimedIfTheBatchRepeatsARejectedReplacement(long seed) {
+        start(seed);
+        PayoutRequest corrected = createRequest();
+        PayoutRequest invalid = createInvalidReplacement(corrected, "other-account");
+
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(List.of(invalid, invalid), onResults));
+
+        results.forEach(result -> assertError(result, ErrorCode.INVALID_REQUEST));
+        assertThat(tryWrite(createSession(), corrected)).isInstanceOf(Result.Success.class);
+    }
+
+    @SeededTest
+    void leavesTheKeyUnclaimedForASecondReplacementOfOneOriginal(long seed) {
+        start(seed);
+        setBankConnected(false);
+        cluster.runFor(5_000);
+        PayoutRequest original = createRequest();
+        operator.cancelPayout(0, write(createSession(), original));
+        awaitState(original.getIdempotencyKey(), PayoutState.CANCELLED);
+        setBankConnected(true);
+        PayoutRequest.Builder replacement = original.toBuilder().setReplaces(original.getIdempotencyKey());
+        List<PayoutRequest> batch = List.of(
+                replacement.setIdempotencyKey("first").build(),
+                replacement.setIdempotencyKey("second").build(),
+                replacement.setIdempotencyKey("third").setReplaces("first").build(),
+                original.toBuilder().setIdempotencyKey("fourth").build());
+
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(batch, onResults));
+
+        assertThat(Results.findValue(results.getLast()).orElseThrow().payout().getPreviousKey())
+                .isEqualTo("first");
+        for (int index : List.of(1, 2)) {
+            assertError(results.get(index), ErrorCode.INVALID_REQUEST);
+            PayoutRequest corrected = batch.get(index).toBuilder()
+                    .clearReplaces()
+                    .setAccountId("other-account")
+                    .build();
+            assertThat(tryWrite(createSession(), corrected)).isInstanceOf(Result.Success.class);
+        }
+    }
+
+    @SeededTest
     void leavesTheKeyUnclaimedForAPaidOriginalBehindAValidReplacement(long seed) {
         start(seed);
         PayoutRequest paid = createRequest();

@@ -87,7 +87,8 @@ final class PayoutActions {
             return refusal::get;
         }
         // An action without effect is recorded too, unless the log has it with the same actor and reason.
-        Predicate<StoredPayout> isRepetition = payout -> action.getAttribution().equals(payout.getCancelledBy());
+        Predicate<StoredPayout> isRepetition = payout ->
+                action.getAttribution().equals(payout.getCancelledBy()) && !PayoutRules.isCancelledOnlyByPayRun(payout);
         StoredPayout before = state.findPayout(action.getCancelIdempotencyKey());
         boolean isRecorded = before != null
                 && (state.isCancellable(before)

@@ -32,6 +32,18 @@ final class CancellationTransitions {
         this.updater = updater;
     }
 
+    void cancelPayRun(String payRunId, Attribution requester, RecordStamp stamp) {
+        state.tables.payRuns.cancelPayRun(payRunId, requester);
+        if (state.usesRulesOfVersion5()) {
+            state.tables.payRuns.recordCancellationPosition(payRunId, stamp.position());
+        }
+    }
+
+    /** Derives {@code cancellation_position}, which the rules before version 5 lack. */
+    void deriveCancellationPositions() {
+        readCancellationPositions().forEach(state.tables.payRuns::recordCancellationPosition);
+    }
+
     void cancelPayout(String idempotencyKey, Attribution requester, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
         if (state.isCancellable(payout)) {
@@ -41,8 +53,10 @@ final class CancellationTransitions {
                     row -> markCancelled(
                             row.setCancelledByKey(state.usesRulesOfVersion4()).clearCancellationSuperseded(),
                             requester));
-        } else if (state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy()) {
-            // A replacement that was stopped automatically would be owed again after a return of its original.
+        } else if ((state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy())
+                || (state.usesRulesOfVersion5() && PayoutRules.isCancelledOnlyByPayRun(payout))) {
+            // A replacement that was stopped automatically would be owed again after a return of its original,
+            // and a corrected file would pay a payout that only its pay run has cancelled.
             updater.update(
                     payout,
                     stamp,

@@ -176,6 +176,14 @@ public final class PayRunTable {
         }
     }
 
+    /** Keeps the {@code position} of the run's first cancellation. */
+    void recordCancellationPosition(String payRunId, long position) {
+        StoredPayRun.Builder row = openForUpdate(payRunId).row;
+        if (row.getCancellationPosition() == 0) {
+            row.setCancellationPosition(position);
+        }
+    }
+
     void markAccountsIndexed(String payRunId) {
         openForUpdate(payRunId).row.setAccountsIndexed(true);
     }

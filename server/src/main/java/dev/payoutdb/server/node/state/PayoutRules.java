@@ -39,6 +39,14 @@ public final class PayoutRules {
         return payout.getState() == PayoutState.CANCELLED && !payout.hasResolvedBy();
     }
 
+    /** Returns whether the cancellation of its pay run stopped the payout, and no cancellation or write-off has named its key. */
+    public static boolean isCancelledOnlyByPayRun(StoredPayoutOrBuilder payout) {
+        return isCancelledUnsent(payout)
+                && payout.hasCancelledBy()
+                && !payout.getCancelledByKey()
+                && !payout.hasWrittenOffBy();
+    }
+
     /**
      * Returns whether a cancellation of its pay run closes the payout, because it went from undecided straight to cancelled. One
      * that an earlier cancellation may have reported as too late is not in the corrected file, and must stay owed.

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
@@ -132,10 +133,23 @@ final class PayoutUpdater {
 
     private void countIfUnclaimed(StoredPayoutOrBuilder payout, int change) {
         if (PayoutRules.isKnownOnlyFromReceipt(payout)
-                && !PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))) {
+                && !PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
+                && !isPayRunImplied(payout)) {
             StateHeader.Builder header = state.tables.header;
             header.setUnclaimedRebuiltCount(header.getUnclaimedRebuiltCount() + change);
         }
+    }
+
+    /** A reissue names no pay run, so only its original needs a claim. The rules before version 5 counted both. */
+    private boolean isPayRunImplied(StoredPayoutOrBuilder rebuilt) {
+        PayoutEvidence evidence = rebuilt.getEvidence();
+        Ledger ledger = state.ledgers.find(rebuilt.getCommitEpoch());
+        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
+        return ledger != null
+                && ledger.getStart().getRulesVersion() >= 5
+                && original != null
+                && original.getCommitPosition() < rebuilt.getCommitPosition()
+                && Reissues.isReissue(evidence.getIdempotencyKey(), evidence.getReplaces());
     }
 
     /** Applies {@code change} to fields that a migration sets without a new version, on which all nodes must agree. */

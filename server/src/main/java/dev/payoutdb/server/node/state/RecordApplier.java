@@ -117,11 +117,15 @@ final class RecordApplier {
 
     private void applyRulesVersion(int rulesVersion, RecordStamp stamp) {
         boolean usedEarlierRules = !state.usesRulesOfVersion4();
+        boolean lacksCancellationPositions = !state.usesRulesOfVersion5();
         StateHeader.Builder header = state.tables.header;
         header.setRulesVersion(Math.max(header.getRulesVersion(), rulesVersion));
         if (usedEarlierRules && state.usesRulesOfVersion4()) {
             // An outcome can close a batch before repairEarlierRowsOnce runs.
             cancellations.markEarlierBatchMembers(stamp);
+        }
+        if (lacksCancellationPositions && state.usesRulesOfVersion5()) {
+            cancellations.deriveCancellationPositions();
         }
     }
 
@@ -165,6 +169,10 @@ final class RecordApplier {
         }
         unexplained.applyEarlierFindings(evidence, stamp);
         unexplained.removeConflictsOfLinkedChain(evidence, stamp);
+        if (!evidence.getReplaces().isEmpty() && !payout.getReplacedBy().isEmpty()) {
+            // The payout connects two chains, each of which may have a payment.
+            replacements.openConflictIfPaidTwice(payout, stamp);
+        }
     }
 
     /** Corrects the rows of the rules before version 4, once in a shard's history. */
@@ -190,7 +198,7 @@ final class RecordApplier {
             case SETTLE_CONFLICT -> results.applySettlement(action.getSettleConflict(), operator, stamp);
             case CANCEL_IDEMPOTENCY_KEY ->
                 cancellations.cancelPayout(action.getCancelIdempotencyKey(), operator, stamp);
-            case CANCEL_PAY_RUN_ID -> state.tables.payRuns.cancelPayRun(action.getCancelPayRunId(), operator);
+            case CANCEL_PAY_RUN_ID -> cancellations.cancelPayRun(action.getCancelPayRunId(), operator, stamp);
             case WRITE_OFF_IDEMPOTENCY_KEY ->
                 cancellations.writeOffPayout(action.getWriteOffIdempotencyKey(), operator, stamp);
             case SET_OUTBOX_PAUSED -> {

@@ -73,7 +73,7 @@ public final class ReplacementRules {
 
     /**
      * Returns the pay run whose cancellation must stop a repetition of {@code payout}. A rebuilt replacement without a run may
-     * have been in that of its original.
+     * have been in that of its original, unless that was cancelled before the records that the shard lost.
      */
     public static String getPossiblePayRunId(ShardState state, StoredPayoutOrBuilder payout) {
         StoredPayoutOrBuilder member = payout;
@@ -82,7 +82,14 @@ public final class ReplacementRules {
                 && member.getEvidence().getForcedLedgerEpoch() != 0) {
             member = state.findReplacedPayout(member.getEvidence());
         }
-        return member == null ? "" : member.getEvidence().getPayRunId();
+        String payRunId = member == null ? "" : member.getEvidence().getPayRunId();
+        if (payRunId.equals(payout.getEvidence().getPayRunId())) {
+            return payRunId;
+        }
+        long cancellationPosition =
+                requireNonNull(state.getPayRuns().findPayRun(payRunId)).getCancellationPosition();
+        Ledger forced = requireNonNull(state.ledgers.find(payout.getEvidence().getForcedLedgerEpoch()));
+        return cancellationPosition != 0 && cancellationPosition <= forced.getEndPosition() ? "" : payRunId;
     }
 
     /** Returns the newest replacement of {@code payout}, or itself without one. */

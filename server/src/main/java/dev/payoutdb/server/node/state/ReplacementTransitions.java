@@ -1,11 +1,13 @@
 package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.storage.kv.KeyValueStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -71,6 +73,44 @@ final class ReplacementTransitions {
             }
             key = replacement.getReplacedBy();
         }
+    }
+
+    /**
+     * Opens a conflict if the chain of {@code changed} may have two payments. The oldest other payout with a payment gets it, and a
+     * new version even if its conflict is open, so that a settlement cannot rely on a review from before this change.
+     */
+    void openConflictIfPaidTwice(StoredPayoutOrBuilder changed, RecordStamp stamp) {
+        if (!state.usesRulesOfVersion5()) {
+            return;
+        }
+        List<StoredPayoutOrBuilder> chain = new ArrayList<>();
+        for (StoredPayoutOrBuilder member = ReplacementRules.getLastOfChain(state, changed);
+                member != null;
+                member = state.findReplacedPayout(member.getEvidence())) {
+            chain.add(member);
+        }
+        List<StoredPayoutOrBuilder> paidMembers = chain.reversed().stream()
+                .filter(member -> mayHaveOwnPayment(member, chain))
+                .toList();
+        if (paidMembers.size() > 1) {
+            int index = paidMembers.getFirst().getCommitPosition() == changed.getCommitPosition() ? 1 : 0;
+            updater.update(paidMembers.get(index), stamp, row -> row.setConflictOpen(true));
+        }
+    }
+
+    /** One receipt can show on several members of {@code chain}. It counts for its own payout, or else for the oldest. */
+    private static boolean mayHaveOwnPayment(StoredPayoutOrBuilder payout, List<StoredPayoutOrBuilder> chain) {
+        return payout.getState() == PayoutState.PAID
+                || PayoutOutcomes.listIdentifiedConflicts(payout).stream()
+                        .filter(PayoutOutcomes::isPaying)
+                        .anyMatch(conflict -> chain.stream()
+                                .noneMatch(member -> hasPrecedence(member, payout, conflict.getReceiptId())));
+    }
+
+    private static boolean hasPrecedence(StoredPayoutOrBuilder member, StoredPayoutOrBuilder payout, String receiptId) {
+        int order = Long.compare(member.getCommitPosition(), payout.getCommitPosition());
+        return (order != 0 && member.getReceiptId().equals(receiptId))
+                || (order < 0 && ResultTransitions.findConflictIndex(member, receiptId) >= 0);
     }
 
     /** Derives {@code replaces_disputed_payout}, which the rows of format version 3 lack. */

@@ -44,7 +44,10 @@ final class ResultTransitions {
             return;
         }
         PayoutState result = receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID;
-        boolean isLate = (payout.hasResolvedBy() || payout.hasCancelledBy()) && payout.getState() != result;
+        boolean isClosed = payout.hasResolvedBy()
+                || payout.hasCancelledBy()
+                || (state.usesRulesOfVersion5() && PayoutRules.isCancelledUnsent(payout));
+        boolean isLate = isClosed && payout.getState() != result;
         boolean opensConflict = isLate && (result == PayoutState.PAID || payout.getState() == PayoutState.PAID);
         List<PayoutReturn> deferredReturns = listDeferredReturns(payout, receipt.getReceiptId());
         updateResult(payout, stamp, row -> {
@@ -334,7 +337,7 @@ final class ResultTransitions {
     void applySettlement(ConflictSettlement settlement, Attribution operator, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(settlement.getIdempotencyKey());
         if (state.getVersion(payout) == settlement.getExpectedVersion()) {
-            updateResult(payout, stamp, row -> {
+            updateWithSuccessors(payout, stamp, row -> {
                 row.setConflictOpen(false).setConflictSettledBy(operator);
                 if (settlement.getReceiptsReversed()) {
                     IntStream.range(0, row.getConflictingReceiptsCount()).forEach(index -> markReversed(row, index));
@@ -361,8 +364,24 @@ final class ResultTransitions {
         return -1;
     }
 
-    /** Applies {@code change}, and then stops the payout's unsent replacement if it may now be paid. */
+    /** Applies {@code change}, stops the payout's unsent replacement if it may now be paid, and reports a second payment of its chain. */
     private void updateResult(StoredPayoutOrBuilder payout, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
+        boolean wasPaid = payout.getState() == PayoutState.PAID;
+        boolean wasConflictOpen = payout.getConflictOpen();
+        updateWithSuccessors(payout, stamp, change);
+        if (payout.getEvidence().getReplaces().isEmpty()
+                && payout.getReplacedBy().isEmpty()) {
+            return;
+        }
+        StoredPayoutOrBuilder updated = state.getPayoutView(payout.getEvidence().getIdempotencyKey());
+        // Only a settlement ends the alarm of a chain that is paid twice.
+        if (!updated.getConflictOpen() && (wasConflictOpen || (!wasPaid && updated.getState() == PayoutState.PAID))) {
+            replacements.openConflictIfPaidTwice(updated, stamp);
+        }
+    }
+
+    private void updateWithSuccessors(
+            StoredPayoutOrBuilder payout, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         updater.update(payout, stamp, change);
         replacements.updateSuccessors(payout, stamp);
     }

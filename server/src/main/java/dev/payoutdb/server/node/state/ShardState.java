@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The applied state of one shard. Everything outside this package only reads it. */
 public final class ShardState implements StateView {
     /** The {@code rules_version} of the epochs that this release starts. */
-    public static final int RULES_VERSION = 4;
+    public static final int RULES_VERSION = 5;
 
     private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
     private static final int REPORTED_CONFLICT_COUNT = 5;
@@ -261,6 +261,11 @@ public final class ShardState implements StateView {
      */
     boolean usesRulesOfVersion4() {
         return tables.header.getRulesVersion() >= 4;
+    }
+
+    /** As {@link #usesRulesOfVersion4}, for the transitions that have changed since release 0.5.0. */
+    boolean usesRulesOfVersion5() {
+        return tables.header.getRulesVersion() >= 5;
     }
 
     /** Returns whether the log began in a release without pay runs and manifests, or has lost records. */

@@ -107,8 +107,7 @@ public final class PayoutAppender implements StateListener {
     /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */
     private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayout original) {
         String originalPayRunId = ReplacementRules.getPossiblePayRunId(state, original);
-        if (!state.getLedgers().mayRepeatLostOrders()
-                || state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
+        if (state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
                 || originalPayRunId.isEmpty()
                 || !submission.payRunId().isEmpty()) {
             return Optional.empty();
@@ -117,9 +116,12 @@ public final class PayoutAppender implements StateListener {
             // A payout joins a run only once, and the cancellation of a wrongly guessed run would end the wage.
             return PayoutRules.isKnownOnlyFromReceipt(original)
                     ? Optional.of(
-                            "The payout %s was rebuilt from the bank's receipt, which names no pay run. Submit the lost request with replaces of its chain again, and then repeat this request."
+                            "The payout %s was rebuilt from the bank's receipt, which names no pay run. Submit the lost request with replaces of its chain again, and then repeat this request. Or pay it under a new key, with this key in replaces and a pay_run_id (--pay-run)."
                                     .formatted(original.getEvidence().getIdempotencyKey()))
                     : Optional.empty();
+        }
+        if (!state.getLedgers().mayRepeatLostOrders()) {
+            return Optional.empty();
         }
         return Optional.of(
                 "The pay run %s is cancelled, and the shard has lost the records of whether that stopped this replacement. Until the outbox is resumed, it needs a pay_run_id (--pay-run): that ID if it preceded the cancellation, or another one to pay it."

@@ -8,7 +8,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PaymentHash;
-import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.ClaimFence;
@@ -136,9 +135,9 @@ public final class WriteHandler {
             return;
         }
         long endPositionBefore = commitLog.getEndPosition();
-        SetMultimap<String, String> staleKeysByAccount = HashMultimap.create();
+        SetMultimap<String, PayoutRequest> staleWritesByAccount = HashMultimap.create();
         List<Supplier<WriteResult>> results = request.getWriteRequest().getWritesList().stream()
-                .map(write -> beginWrite(request.getRequestId(), write, staleKeysByAccount))
+                .map(write -> beginWrite(request.getRequestId(), write, staleWritesByAccount))
                 .toList();
         long requestNumber = openRequest(router, request);
         long endPosition = commitLog.getEndPosition();
@@ -166,20 +165,23 @@ public final class WriteHandler {
     /**
      * Appends what {@code write} needs, and returns its result, which can be computed once that is applied.
      *
-     * @param staleKeysByAccount the request's earlier writes that need a new claim, and must not be overtaken
+     * @param staleWritesByAccount the request's earlier writes that need a new claim, and must not be overtaken
      */
     private Supplier<WriteResult> beginWrite(
-            long requestId, PayoutWrite write, SetMultimap<String, String> staleKeysByAccount) {
+            long requestId, PayoutWrite write, SetMultimap<String, PayoutRequest> staleWritesByAccount) {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
         String key = request.getIdempotencyKey();
         long claimEpoch =
                 write.hasDelegatedClaim() ? claimOwnKey(request, write.getDelegatedClaim()) : write.getClaimEpoch();
-        boolean followsStaleWrite = staleKeysByAccount.containsKey(request.getAccountId());
-        if ((claimEpoch == 0 ? write.hasDelegatedClaim() : followsStaleWrite)
-                || (write.getCheckReplacement()
-                        && followsStaleWrite
-                        && mayDependOnWrites(request, staleKeysByAccount.get(request.getAccountId())))) {
-            staleKeysByAccount.put(request.getAccountId(), key);
+        boolean followsStaleWrite = staleWritesByAccount.containsKey(request.getAccountId());
+        PayoutSubmission submission = new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy());
+        if (write.getCheckReplacement() && followsStaleWrite) {
+            boolean isDeferred = !staysValidAfter(submission, staleWritesByAccount.get(request.getAccountId()));
+            staleWritesByAccount.put(request.getAccountId(), request);
+            return () -> STALE_CLAIM.toBuilder().setCheckDeferred(isDeferred).build();
+        }
+        if (claimEpoch == 0 ? write.hasDelegatedClaim() : followsStaleWrite) {
+            staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }
         WriteId writeId = new WriteId(requestId, key, write.getTokenList(), request.getReplaces());
@@ -202,8 +204,7 @@ public final class WriteHandler {
                     CLIENT_SOURCE);
             if ((state.isPayRunUnknown(existing) || !existing.getReplacedBy().isEmpty())
                     && isReplay(existing, write.getBody())) {
-                appender.adoptChain(
-                        existing, new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy()));
+                appender.adoptChain(existing, submission);
             }
             return () -> compareWithExisting(key, write.getBody());
         }
@@ -211,10 +212,9 @@ public final class WriteHandler {
             return () -> STALE_CLAIM;
         }
         if (claimEpoch != 0 && claimEpoch < getMinimumClaimEpoch(key)) {
-            staleKeysByAccount.put(request.getAccountId(), key);
+            staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }
-        PayoutSubmission submission = new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy());
         Optional<String> replacementRefusal = appender.findReplacementRefusal(submission);
         if (replacementRefusal.isPresent()) {
             return recordRejection(
@@ -224,22 +224,19 @@ public final class WriteHandler {
                             .build());
         }
         if (claimEpoch == 0) {
-            staleKeysByAccount.put(request.getAccountId(), key);
+            staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }
         long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0);
         return () -> acknowledgePayout(key, position);
     }
 
-    /** Returns false only for a new {@code replacement} whose account will lack a replaceable original after the writes of {@code keys} too. */
-    private boolean mayDependOnWrites(PayoutRequest replacement, Set<String> keys) {
-        StoredPayout original = appender.findOriginal(replacement);
-        // A withheld key has the weakest conditions, so its refusal holds for any key.
-        return keys.contains(replacement.getReplaces())
-                || (original != null
-                        && PayoutOutcomes.findWithheldReplacementRefusal(original)
-                                .isEmpty())
-                || state.findPayoutView(replacement.getIdempotencyKey()) != null;
+    /** Returns whether {@code replacement} is valid now, and none of {@code earlierWrites} replaces the same payout. */
+    private boolean staysValidAfter(PayoutSubmission replacement, Set<PayoutRequest> earlierWrites) {
+        return appender.findReplacementRefusal(replacement).isEmpty()
+                && earlierWrites.stream()
+                        .noneMatch(earlier -> earlier.getReplaces()
+                                .equals(replacement.request().getReplaces()));
     }
 
     /** Invariant: an acknowledged payout is the record that its write appended. */

@@ -7,6 +7,9 @@ import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -58,6 +61,27 @@ class ReplacementChainTest {
         applyPayout(state, "third", "second");
         applyOutcome(state, applyBatch(state, "third"), Disposition.ABANDONED);
         assertThat(PayoutRules.isSendable(state.getPayout("third"))).isTrue();
+    }
+
+    @Test
+    void reopensTheConflictWhenAReplacementOfAPaidPayoutIsResolvedAsPaid() {
+        applyPayout(state, "third", "second");
+        applyOutcome(state, applyBatch(state, "third"), Disposition.CLOSED);
+        applyReceipt(state, "first", false);
+        TestRecords.applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setOperatorAction(OperatorAction.newBuilder()
+                                .setSettleConflict(ConflictSettlement.newBuilder()
+                                        .setIdempotencyKey("first")
+                                        .setExpectedVersion(
+                                                state.getPayout("first").getVersion()))));
+        assertThat(state.getHeader().getConflictCount()).isZero();
+
+        TestRecords.loseAndResolve(state, "third", PayoutState.PAID);
+
+        assertThat(state.getPayout("third").getState()).isEqualTo(PayoutState.PAID);
+        assertThat(state.getPayout("first").getConflictOpen()).isTrue();
     }
 
     private void loseAndCancel(String key) {

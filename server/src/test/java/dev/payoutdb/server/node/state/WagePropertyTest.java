@@ -48,6 +48,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Applies random orders of receipts, returns, resolutions, cancellations, write-offs and reissues to one wage for each seed, and
@@ -91,11 +93,12 @@ class WagePropertyTest {
         store.close();
     }
 
-    @Test
-    void paysEachWageOnceOrReportsItAsOwed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysEachWageOnceOrReportsItAsOwed(boolean omitsPayRun) {
         long owedCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            Wage wage = new Wage(seed, false);
+            Wage wage = new Wage(seed, false, omitsPayRun);
             for (int step = 0; step < STEP_COUNT; step++) {
                 wage.runStep();
                 wage.readExport();
@@ -119,7 +122,7 @@ class WagePropertyTest {
     @Test
     void countsPaidRowsAfterFalseResolutions() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            Wage wage = new Wage(seed, true);
+            Wage wage = new Wage(seed, true, false);
             for (int step = 0; step < 2 * STEP_COUNT; step++) {
                 if (step == STEP_COUNT) {
                     wage.delayedSteps.addAll(wage.lateReceiptSteps);
@@ -132,6 +135,21 @@ class WagePropertyTest {
         restoreFromVersion3();
         assertThat(describePayRuns(SEED_COUNT - 1)).isEqualTo(expected);
         assertThat(coveredCases).contains("duplicate payment", "paid and replaced elsewhere", "paid only elsewhere");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAConflictOpenUntilEachDoublePaymentIsSettled(boolean omitsPayRun) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Wage wage = new Wage(seed, true, omitsPayRun);
+            for (int step = 0; step < 2 * STEP_COUNT; step++) {
+                if (step == STEP_COUNT) {
+                    wage.delayedSteps.addAll(wage.lateReceiptSteps);
+                }
+                wage.runStepAndVerifyConflict();
+            }
+        }
+        assertThat(coveredCases).contains("unsettled double payment");
     }
 
     private List<Object> describePayRuns(int lastSeed) {
@@ -172,6 +190,7 @@ class WagePropertyTest {
     private final class Wage {
         private final int seed;
         private final boolean hasFalseResolutions;
+        private final boolean omitsPayRun;
         private final Random random;
         private final String payRunId;
         private final List<String> keys = new ArrayList<>();
@@ -179,13 +198,15 @@ class WagePropertyTest {
         private final List<Runnable> delayedSteps = new ArrayList<>();
         private final List<Runnable> lateReceiptSteps = new ArrayList<>();
         private boolean isReissueInFlight;
+        private boolean hasUnsettledPayment;
         private boolean wasTooLate;
         private boolean wasExportedAsTooLate;
         private boolean isPaidByCheque;
         private boolean isPaidByCorrectedRun;
         private boolean isCancelledOnRequest;
 
-        Wage(int seed, boolean hasFalseResolutions) {
+        Wage(int seed, boolean hasFalseResolutions, boolean omitsPayRun) {
+            this.omitsPayRun = omitsPayRun;
             this.hasFalseResolutions = hasFalseResolutions;
             this.seed = seed;
             random = new Random(seed);
@@ -254,7 +275,8 @@ class WagePropertyTest {
                 // Outside its run, the operator replaces no wage that a corrected file pays.
                 boolean staysInRun =
                         random.nextBoolean() || isPaidByCorrectedRun || classifyWage() == CancellationGroup.STOPPED;
-                replacePayout(key, key + "-corrected", staysInRun ? payRunId : "correction" + seed);
+                String otherPayRunId = omitsPayRun ? "" : "correction" + seed;
+                replacePayout(key, key + "-corrected", staysInRun ? payRunId : otherPayRunId);
             } else if (choice < 80) {
                 resolvePayout(key);
             } else if (choice < 87) {
@@ -269,6 +291,25 @@ class WagePropertyTest {
                 applyAction(OperatorAction.newBuilder().setCancelIdempotencyKey(key));
                 isCancelledOnRequest |= state.getPayout(key).hasCancelledBy();
             }
+        }
+
+        void runStepAndVerifyConflict() {
+            long earlierPaidCount = countPaidPayouts();
+            runStep();
+            long paidCount = countPaidPayouts();
+            hasUnsettledPayment |= paidCount > earlierPaidCount;
+            if (paidCount > 1 && hasUnsettledPayment) {
+                coveredCases.add("unsettled double payment");
+                assertThat(keys)
+                        .as("seed=%d", seed)
+                        .anyMatch(key -> state.getPayout(key).getConflictOpen());
+            }
+        }
+
+        private long countPaidPayouts() {
+            return keys.stream()
+                    .filter(key -> state.getPayout(key).getState() == PayoutState.PAID)
+                    .count();
         }
 
         private void runDelayedStep() {
@@ -374,6 +415,7 @@ class WagePropertyTest {
         }
 
         private void settleConflict(String key) {
+            hasUnsettledPayment &= !state.getPayout(key).getConflictOpen();
             applyAction(OperatorAction.newBuilder()
                     .setSettleConflict(ConflictSettlement.newBuilder()
                             .setIdempotencyKey(key)
@@ -526,7 +568,12 @@ class WagePropertyTest {
                             .mapToLong(run -> sumCounts(run.getOwedTotalsList()))
                             .sum())
                     .as("seed=%d", seed)
-                    .isEqualTo(countOwed());
+                    .isEqualTo(keys.stream()
+                            .map(state::getPayout)
+                            .filter(payout -> !omitsPayRun
+                                    || !payout.getEvidence().getPayRunId().isEmpty())
+                            .filter(PayoutOutcomes::isOwed)
+                            .count());
             if (countOwed() > 0) {
                 coveredCases.add(PayoutOutcomes.isDisputed(last) ? "owed with conflict" : "owed");
             } else if (last.getState() == PayoutState.PAID) {
