@@ -318,10 +318,11 @@ class NettyNetworkTest {
                 "GET / HTTP/1.1\r\n",
                 "PAYOUTDB/1 node-0-0 node-0-1 control\n",
                 "PAYOUTDB/2 node-0-0 node-0-1 control\n",
-                "PAYOUTDB/3 unknown node-0-1 control\n",
-                "PAYOUTDB/3 node-0-0 node-1-1 control\n",
-                "PAYOUTDB/3 node-0-0#1 node-0-1 control\n",
-                "PAYOUTDB/3 node-0-0 node-0-1 control\nplaintext instead of TLS"
+                "PAYOUTDB/3 node-0-0 node-0-1 control\n",
+                "PAYOUTDB/4 unknown node-0-1 control\n",
+                "PAYOUTDB/4 node-0-0 node-1-1 control\n",
+                "PAYOUTDB/4 node-0-0#1 node-0-1 control\n",
+                "PAYOUTDB/4 node-0-0 node-0-1 control\nplaintext instead of TLS"
             })
     void rejectsAnInvalidPreamble(String text) throws IOException {
         TestPeer west = startPeer(WEST);
