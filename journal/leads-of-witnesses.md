@@ -38,3 +38,8 @@ Once the third started with its old files, the shard committed and readmitted al
 
 No safe rule was found for [this stall](bugs/restarted-witness-waits-for-the-third-site.md). A marker on the disk, or an incarnation that the running witness remembers, does not help:
 a copy of the disk from just before a seal has both. Only the missing site can tell that copy from the current disk.
+
+## Damage in a table's version number starts no repair
+
+That is true of those four bytes of a RocksDB table, and is intended: they then look like a later release's data, which must not be replaced.
+The process refuses to start, and its error names both causes and their remedies. `StoreDamageTest.refusesANewerTableFormatWithoutCallingItDamage` shows it.

@@ -136,6 +136,7 @@ final class RouterWarmUp {
         try {
             finished.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
         } finally {
+            api.stopCredentialReloads();
             loop.stop();
         }
     }

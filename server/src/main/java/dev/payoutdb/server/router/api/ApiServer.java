@@ -123,9 +123,13 @@ public final class ApiServer {
         return authenticator;
     }
 
+    public void stopCredentialReloads() {
+        vertx.cancelTimer(reloadTimerId);
+    }
+
     /** Stops accepting connections, and closes each one when its request in flight is answered. */
     public Future<Void> shutdown() {
-        vertx.cancelTimer(reloadTimerId);
+        stopCredentialReloads();
         return Future.join(listeners.stream()
                         .map(listener -> listener.connections()
                                 .startDrain()
