@@ -189,3 +189,8 @@ Models that had not written these changes reviewed them by reading.
 | `LostReplacementTest` | One expected failure ended with another trigger: two settlements remove the conflict, and one still leaves it. |
 | `PayRunAudit` | As strict, but it copies the product's rule for the inherited mark, and so cannot show that rule to be wrong. |
 | `PayRetryAfterTest`, `RouterRequestTest`, `CancellationTest`, `ForcedFailoverTest`, `UnfinishedRestoreTest`, `BankEchoTest`, `RepeatedReissueTest`, `BackupIT` | As strict, or stricter |
+
+## Two tests of the load generator failed once each
+
+`ConnectionPoolTest` and `LoadGeneratorTest` each failed once at a load average over 100, and their output was not kept. I guessed CPU starvation, because the first holds requests that time out after 15 s.
+That guess failed: both pass on one core beside 5 and beside 12 busy loops. The cause is unknown, and the tests are unchanged.
