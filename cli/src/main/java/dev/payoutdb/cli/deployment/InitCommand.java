@@ -56,7 +56,8 @@ public final class InitCommand implements Callable<Integer> {
         output.println("  clients/         API tokens, and the certificate that HTTPS clients trust");
         output.println("  authority/       the keys that issue certificates; keep them off the cluster's machines");
         for (ProcessConfig gateway : file.getProcesses(ProcessKind.GATEWAY)) {
-            if (!Files.exists(ProcessSecrets.locate(directory, gateway.name()).getBankTokenFile())) {
+            if (!Files.exists(ProcessSecrets.locate(directory, gateway.name())
+                    .getBankTokenFile(file.provider().tokenFile()))) {
                 output.printf(
                         "%s has no bank credential. Run this command again with --bank-token-file.%n", gateway.name());
             }

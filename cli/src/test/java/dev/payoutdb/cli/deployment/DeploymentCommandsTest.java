@@ -41,6 +41,31 @@ class DeploymentCommandsTest {
     }
 
     @Test
+    void initWritesTheCredentialOfTheCurrentBankAfterAChangeOfBank() throws IOException {
+        Path tokenFile = Files.writeString(directory.resolve("token"), "retired-token");
+        String[] initArguments = {"init", "--topology", topology, "--bank-token-file", tokenFile.toString()};
+        CommandRun.run(initArguments).expectExit(0);
+        String providerFields = """
+                "https://second.example", "token_file": "second-token", "retired": [
+                  {"url": "https://bank.example", "max_payouts_per_request": 1000, "max_requests_per_second": 100}]
+                """;
+        Files.writeString(
+                Path.of(topology),
+                Files.readString(Path.of(topology)).replace("\"https://bank.example\"", providerFields));
+        String outputWithoutToken =
+                CommandRun.run("init", "--topology", topology).expectExit(0).output();
+
+        Files.writeString(tokenFile, "current-token");
+        String output = CommandRun.run(initArguments).expectExit(0).output();
+
+        Path secretsDirectory = directory.resolve("secrets/processes/gateway-east");
+        assertThat(secretsDirectory.resolve("bank-token")).hasContent("retired-token");
+        assertThat(secretsDirectory.resolve("second-token")).hasContent("current-token");
+        assertThat(outputWithoutToken).contains("gateway-east has no bank credential");
+        assertThat(output).doesNotContain("has no bank credential");
+    }
+
+    @Test
     void revokeListsTheOldCertificateAndIssuesANewOne() throws IOException {
         assertThat(CommandRun.run("revoke", "--topology", topology, "--name", "router-east")
                         .expectExit(1)

@@ -70,7 +70,7 @@ public final class DeploymentSecrets {
     /**
      * Creates the secrets that {@code directory} lacks, and keeps those that it has.
      *
-     * @param bankToken replaces the gateways' bank credential; null leaves it as it is
+     * @param bankToken replaces the gateways' credential for the current provider; null leaves it as it is
      */
     public static Tokens generate(TopologyFile file, Path directory, @Nullable String bankToken) {
         try {
@@ -205,7 +205,8 @@ public final class DeploymentSecrets {
             DurableFiles.writePrivateFile(secrets.getCredentialFile(), Files.readString(findCurrentCredentialFile()));
         }
         if (process.kind() == ProcessKind.GATEWAY && bankToken != null) {
-            DurableFiles.writePrivateFile(secrets.getBankTokenFile(), bankToken + "\n");
+            DurableFiles.writePrivateFile(
+                    secrets.getBankTokenFile(file.provider().tokenFile()), bankToken + "\n");
         }
     }
 

@@ -57,6 +57,11 @@ public record ProcessSecrets(Path directory) {
         return directory.resolve("bank-token");
     }
 
+    /** Returns the file that a provider's {@code token_file} names, or the default file if that is null. */
+    public Path getBankTokenFile(@Nullable String fileName) {
+        return fileName == null ? getBankTokenFile() : directory.resolve(fileName);
+    }
+
     /** Reads a file that the topology's provider section names, or returns an empty string if {@code fileName} is null. */
     public String readProviderFile(@Nullable String fileName, boolean isSecret) {
         if (fileName == null) {
@@ -86,7 +91,7 @@ public record ProcessSecrets(Path directory) {
     /** Reads the credential in {@code fileName}, or in the default file if that is null. */
     public String readBankToken(@Nullable String fileName) {
         try {
-            return readSecret(fileName == null ? getBankTokenFile() : directory.resolve(fileName));
+            return readSecret(getBankTokenFile(fileName));
         } catch (IOException e) {
             throw new ConfigurationException(
                     "Cannot read the bank credential: %s. Run 'payoutdb init --bank-token-file FILE'.".formatted(e), e);
