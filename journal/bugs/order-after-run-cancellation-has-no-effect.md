@@ -8,9 +8,10 @@ So a restore changed the result if the operator repeated the two in another orde
 **Cause.** Both took the state `cancelled` for proof that there was nothing to do.
 
 **Fix.** A cancellation by key replaces that of the run, so the two commute. Until the resume, `uncertain resolve` sends the resolution of a stopped payout that has none.
+At first it still counted one that the shard refused with 409 as done. Both places now use the same test.
 
 **Rejected.** Changing the group only while lost orders are repeated would leave the opposite difference: `stopped` before the restore, and `cancelled_earlier` after it.
 
 **Cost.** Such a row needs an operator's decision before the corrected file. The change is part of `rules_version` 5.
 
-**Tests.** `LostOrdersTest.keepsACancellationByKeyInEitherOrderWithThatOfItsPayRun` and `BackupIT.recordsALostResolutionAsCancelledAfterTheCancellationOfItsRun`.
+**Tests.** `LostOrdersTest.keepsACancellationByKeyInEitherOrderWithThatOfItsPayRun` and `BackupIT.recordsALostResolutionAsCancelledAfterTheCancellationOfItsRun`. `LostResolutionIT` covers the refusal.

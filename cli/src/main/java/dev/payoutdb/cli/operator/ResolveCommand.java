@@ -171,7 +171,7 @@ final class ResolveCommand extends OperatorCommand {
                 && awaitsLostOrders(operator, payout.commit().shard());
     }
 
-    private boolean awaitsLostOrders(OperatorClient operator, int shard) {
+    private synchronized boolean awaitsLostOrders(OperatorClient operator, int shard) {
         return awaitsLostOrdersByShard.computeIfAbsent(
                 shard, _ -> operator.listLedgers(shard).stream().anyMatch(GapLedger::awaitsResume));
     }
@@ -232,7 +232,7 @@ final class ResolveCommand extends OperatorCommand {
         Map<String, Payout> payouts = findPayouts(client, List.copyOf(conflicts.keySet()));
         conflicts.forEach((resolution, problem) -> {
             Payout payout = payouts.get(resolution.idempotencyKey());
-            if (payout == null || payout.state() != resolution.state()) {
+            if (payout == null || payout.state() != resolution.state() || mayLackResolution(operator, payout)) {
                 recordFailure(resolution, problem.detail(), ExitCodes.ATTENTION, terminal);
             }
         });
