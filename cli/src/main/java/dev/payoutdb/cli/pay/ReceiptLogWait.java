@@ -5,13 +5,16 @@ import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.server.node.state.Ledger;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Waits while a restarted shard reads the bank's log, which takes longer than the default retry timeout. Thread-safe. */
+/** Waits while a new or restarted shard reads the bank's log, which takes longer than the default retry timeout. Thread-safe. */
 final class ReceiptLogWait {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(30);
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final List<String> CAUSES = List.of(Ledger.POSSIBLE_RESTORE_CAUSE, Ledger.FIRST_READ_CAUSE);
 
     private final Terminal terminal;
     private final long deadlineNanos;
@@ -24,13 +27,14 @@ final class ReceiptLogWait {
 
     /** Returns whether {@code error} has that cause, and so does not count toward the retry timeout. */
     boolean extendsTimeout(Problem error) {
-        if (error.detail() == null
-                || !error.detail().contains(Ledger.POSSIBLE_RESTORE_CAUSE)
-                || System.nanoTime() - deadlineNanos >= 0) {
+        Optional<String> cause = CAUSES.stream()
+                .filter(text -> error.detail() != null && error.detail().contains(text))
+                .findFirst();
+        if (cause.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
             return false;
         }
         if (!hasPrintedNote.getAndSet(true)) {
-            terminal.printNote("Waiting. " + Ledger.POSSIBLE_RESTORE_CAUSE);
+            terminal.printNote("Waiting. " + cause.get());
         }
         return true;
     }

@@ -20,7 +20,8 @@ public final class Ledger {
     public static final String POSSIBLE_RESTORE_CAUSE =
             "After a restart of its witnesses, the shard first waits for the bank's lag bound, 5 minutes by default, and reads the receipt log. That needs a gateway that reaches the bank, and no operator.";
 
-    static final String FIRST_READ_CAUSE =
+    /** As {@link #POSSIBLE_RESTORE_CAUSE}, for the first read of a new shard. */
+    public static final String FIRST_READ_CAUSE =
             "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.";
 
     final StoredLedger.Builder row;
