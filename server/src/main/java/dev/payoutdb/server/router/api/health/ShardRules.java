@@ -73,7 +73,7 @@ final class ShardRules {
                     shard,
                     "no_primary",
                     "There is no primary, so payouts are neither accepted nor paid.",
-                    "Start the stopped processes. A failover needs a node, two witnesses and two coordinators.");
+                    "Start the stopped processes. A failover needs a node, two witnesses and two coordinators. If two witnesses have restarted, as in a power cut or an upgrade, it needs all three witnesses, also one in a site that is declared lost. See no_primary in the runbook.");
         }
     }
 

@@ -139,6 +139,15 @@ class AssessmentTest {
     }
 
     @Test
+    void statesThatARestartedWitnessNeedsBothOthers() {
+        confirmed = false;
+        reports.remove("primary");
+        nodes.values().forEach(node -> node.setStalenessMs(60_000));
+
+        assertThat(getFirstCondition().getRemedy()).contains("all three witnesses");
+    }
+
+    @Test
     void distinguishesADeadPrimaryFromOneThatOnlyTheRouterCannotReach() {
         confirmed = false;
         reports.remove("primary");
