@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.LedgerListing;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -87,6 +88,17 @@ public final class Operator {
                         .setReviewedContradictionCount(Integer.MAX_VALUE)
                         .setWithholdKeys(WithheldKeys.newBuilder().addAllIdempotencyKeys(keys))
                         .addAllReleaseAccountIds(accountIds));
+    }
+
+    public void confirmConfiguration(int shard, String field, String value) {
+        requestAction(
+                shard,
+                OperatorAction.newBuilder()
+                        .setConfirmConfiguration(ConfigurationConfirmation.newBuilder()
+                                .setField(field)
+                                .setValue(value))
+                        .setAttribution(ATTRIBUTION),
+                _ -> {});
     }
 
     public void setOutboxPaused(int shard, boolean paused) {

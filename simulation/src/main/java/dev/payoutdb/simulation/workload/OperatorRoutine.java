@@ -5,6 +5,8 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.protocol.AgreedFields;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.SeededRandom;
@@ -67,6 +69,7 @@ public final class OperatorRoutine {
                     && (cancellations == null || cancellations.repeatLostOrders(shard, clients))) {
                 operator.setOutboxPaused(shard, false);
             }
+            confirmChangeOfBank(shard);
             if (resolving) {
                 operator.listPayouts(
                         shard,
@@ -76,6 +79,23 @@ public final class OperatorRoutine {
                         result -> Results.findValue(result)
                                 .ifPresent(reply -> reply.getPayoutsList().forEach(this::cancelAndReplace)));
             }
+        }
+    }
+
+    /** Follows the remedy of {@code provider_retired}. */
+    private void confirmChangeOfBank(int shard) {
+        Machine primary = cluster.getPrimary(shard);
+        if (!primary.isRunning() || !primary.listConditionCodes().contains("provider_retired")) {
+            return;
+        }
+        String provider = primary.getNode()
+                .getState()
+                .getConfiguration()
+                .getRecord()
+                .getUnconfirmedValuesMap()
+                .get(AgreedFields.PROVIDER);
+        if (provider != null) {
+            operator.confirmConfiguration(shard, AgreedFields.PROVIDER, provider);
         }
     }
 

@@ -115,6 +115,53 @@ class RestoreAfterProviderChangeTest extends ForcedScenario {
     }
 
     @Test
+    void sendsNothingToARetiredBankAndPaysOnceTheChangeIsConfirmed() {
+        String key = writeAfterRestoreWithRetiredBank();
+
+        confirmField("provider");
+
+        awaitState(key, PayoutState.PAID);
+        assertThat(cluster.getProviderByKey()).containsEntry(key, "second");
+        assertThat(cluster.getPrimary(0).listConditionCodes()).doesNotContain("provider_retired");
+    }
+
+    @Test
+    void sendsNothingToARetiredBankBetweenTheConfirmationAndTheChange() {
+        String key = writeAfterRestoreWithRetiredBank();
+        network.dropPackets(packet -> packet.envelope().hasConfigurationQuery());
+
+        confirmField("provider");
+
+        assertThat(cluster.getProviderByKey()).doesNotContainKey(key);
+        network.removeAllFilters();
+        awaitState(key, PayoutState.PAID);
+        assertThat(cluster.getProviderByKey()).containsEntry(key, "second");
+    }
+
+    @Test
+    void paysThroughTheBankOfTheBackupOnceTheFilesNameItAgain() {
+        String key = writeAfterRestoreWithRetiredBank();
+
+        setProvider(new ProviderSpec("bank", List.of(), List.of("second")));
+
+        awaitState(key, PayoutState.PAID);
+        assertThat(cluster.getProviderByKey()).containsEntry(key, "bank");
+    }
+
+    /** Returns the key of a payout that stays unsent after the resume. */
+    private String writeAfterRestoreWithRetiredBank() {
+        start(2);
+        cluster.runFor(3_000);
+        restoreBackup(ShardBackup.create(westReplica), new ProviderSpec("second", List.of(), List.of("bank")));
+        confirmAndSignOff();
+        String key = writePayout();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(cluster.getProviderByKey()).doesNotContainKey(key);
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("provider_retired");
+        return key;
+    }
+
+    @Test
     void advisesAConfirmationIfTheFilesListTheOldUrl() {
         start(2);
         cluster.runFor(3_000);

@@ -71,9 +71,14 @@ public final class ConfigurationUpdater {
         pollFiles();
     }
 
-    /** Returns the provider that is in force at the end of the log, and so for a batch that is appended now. */
+    /** Returns the provider for a batch that is appended now, or an empty string if the one in force is retired and gets none. */
     public String getProviderAtLogEnd() {
-        return unapplied == null ? getConfiguration().getProvider() : unapplied.getFieldsOrThrow(AgreedFields.PROVIDER);
+        ShardConfiguration record = getRecordAtLogEnd();
+        return record.getProviderRetired() ? "" : record.getFieldsOrDefault(AgreedFields.PROVIDER, "");
+    }
+
+    private ShardConfiguration getRecordAtLogEnd() {
+        return unapplied == null ? getConfiguration().getRecord() : unapplied;
     }
 
     /** Returns whether the applied values reflect a poll of this epoch. */
@@ -120,7 +125,8 @@ public final class ConfigurationUpdater {
         scope.request(
                 peer,
                 context.createMessage()
-                        .setConfigurationQuery(ConfigurationQuery.newBuilder().setProvider(getProviderAtLogEnd())),
+                        .setConfigurationQuery(ConfigurationQuery.newBuilder()
+                                .setProvider(getRecordAtLogEnd().getFieldsOrDefault(AgreedFields.PROVIDER, ""))),
                 REPLY_TIMEOUT_MS,
                 reply -> onReport.accept(reply.getConfigurationReport()),
                 onTimeout);
@@ -190,7 +196,17 @@ public final class ConfigurationUpdater {
                                 field,
                                 value,
                                 field.startsWith(AgreedFields.NODE_PREFIX) ? "--shard " + context.shard() : "--all")));
-        if (!agreedProvider.isEmpty()
+        if (getRecordAtLogEnd().getProviderRetired()) {
+            sink.add(
+                    "provider_retired",
+                    Severity.CRITICAL,
+                    subject,
+                    "Nothing is paid, because a restore or a forced failover has left provider=%s in force, which the witnesses' topology files list as retired."
+                            .formatted(configuration.getProvider()),
+                    unconfirmedValues.containsKey(AgreedFields.PROVIDER)
+                            ? "Run the 'payoutdb configuration confirm' command that status shows for the provider, or correct the files."
+                            : "Give the witnesses and gateways the same topology file, and check that a gateway reaches its provider.");
+        } else if (!agreedProvider.isEmpty()
                 && !agreedProvider.equals(getProviderAtLogEnd())
                 && !unconfirmedValues.containsKey(AgreedFields.PROVIDER)) {
             sink.add(

@@ -73,7 +73,31 @@ final class ConfigurationVote {
                         .ifPresent(value -> fields.put(field, value));
             }
         }
+        String provider = current.getFieldsOrDefault(AgreedFields.PROVIDER, "");
+        boolean isChangePending = provider.equals(fields.get(AgreedFields.PROVIDER))
+                && !findAgreedValue(AgreedFields.PROVIDER).equals(Optional.of(provider));
+        boolean isProviderFrozen = next.getFrozenFieldsList().contains(AgreedFields.PROVIDER);
+        // The flag outlasts a confirmation, because the provider changes only in a later record.
+        next.setProviderRetired(
+                isChangePending && (current.getProviderRetired() || (isProviderFrozen && isRetired(provider))));
         return completeRecord(next, fields, Math.max(forcedEpoch, current.getForcedEpoch()));
+    }
+
+    private boolean isRetired(String provider) {
+        return witnesses.stream()
+                        .filter(report -> listsAsRetired(report, provider))
+                        .count()
+                >= MAJORITY;
+    }
+
+    /** Returns whether {@code report} names the bank of {@code provider}, under any of its URLs, but not as the current one. */
+    private static boolean listsAsRetired(ConfigurationReport report, String provider) {
+        List<String> bank = AgreedFields.getSameBankGroups(report.getFieldsMap()).stream()
+                .filter(group -> group.contains(provider))
+                .findFirst()
+                .orElse(List.of(provider));
+        return !bank.contains(report.getFieldsOrDefault(AgreedFields.PROVIDER, ""))
+                && !Collections.disjoint(bank, report.getNamedProvidersList());
     }
 
     Optional<String> findAgreedValue(String field) {
