@@ -108,7 +108,9 @@ class HttpRepliesTest extends AdapterFixture {
 
     @Test
     void probesOnceWhileIdle() {
-        await().during(Duration.ofSeconds(2)).until(() -> bank.getProbeCount() == 1);
+        await().during(Duration.ofSeconds(2))
+                .untilAsserted(() -> assertThat(bank.requestLines)
+                        .containsExactly("get /v1/limits http/1.1", "get /v1/receipts?limit=1 http/1.1"));
     }
 
     @ParameterizedTest

@@ -32,6 +32,9 @@ final class SocketBank implements AutoCloseable {
     /** The raw replies to the next requests with a body. */
     final Queue<String> scriptedReplies = new ConcurrentLinkedQueue<>();
 
+    /** The first line of every request so far, in lower case. */
+    final Queue<String> requestLines = new ConcurrentLinkedQueue<>();
+
     /** Closes each connection at once, like a server that refuses the handshake. */
     volatile boolean closesConnections;
 
@@ -101,6 +104,7 @@ final class SocketBank implements AutoCloseable {
             socket.setSoLinger(true, 0);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
             for (List<String> headers = readHeaders(input); !headers.isEmpty(); headers = readHeaders(input)) {
+                requestLines.add(headers.getFirst());
                 if (headers.getFirst().startsWith("get ")) {
                     probeCount.incrementAndGet();
                     await().atMost(Duration.ofMinutes(1))

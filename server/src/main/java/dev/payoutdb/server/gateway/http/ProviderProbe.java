@@ -6,6 +6,7 @@ import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_THROTTLED
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
+import dev.payoutdb.server.gateway.http.ProviderExchange.ReplyTooLargeException;
 import dev.payoutdb.server.gateway.http.ProviderHttpClient.Decoded;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
@@ -41,7 +42,7 @@ final class ProviderProbe {
     private static final Set<Integer> KEY_REJECTION_STATUSES = Set.of(400, 422);
     private static final Set<Integer> MISSING_ENDPOINT_STATUSES = Set.of(404, 405);
 
-    /** The requests of a probe, in order. The last two are sent only if the first does not identify the API. */
+    /** The requests of a probe, in order. A load balancer can answer the first without the bank. */
     private enum Step {
         LIMITS("GET " + LIMITS_PATH),
         LOG("GET " + LOG_PATH),
@@ -134,6 +135,29 @@ final class ProviderProbe {
         return client.sendWithoutPermit(() -> sendProbe(step)).compose(reply -> findFailure(step, reply));
     }
 
+    private Future<String> checkLogOrLookup() {
+        return checkReachability(Step.LOG)
+                .compose(logFailure ->
+                        logFailure.isEmpty() ? Future.succeededFuture("") : checkReachability(Step.LOOKUP));
+    }
+
+    /** Returns why the bank has not answered {@code step}, or an empty string. The API must already be identified. */
+    private Future<String> checkReachability(Step step) {
+        return client.sendWithoutPermit(() -> sendProbe(step))
+                .compose(reply ->
+                        isBankStatus(reply.status()) ? Future.succeededFuture("") : describeFailure(step, reply))
+                .otherwise(error -> error instanceof ReplyTooLargeException ? "" : error.toString());
+    }
+
+    /** Returns false for the statuses of a load balancer without its bank, of a refused token and of a lost route. */
+    private static boolean isBankStatus(int status) {
+        return status == STATUS_OK || (isRequestError(status) && !MISSING_ENDPOINT_STATUSES.contains(status));
+    }
+
+    private static boolean isRequestError(int status) {
+        return status >= 400 && status < 500 && status != 401 && status != 403;
+    }
+
     private Future<Reply> sendProbe(Step step) {
         return switch (step) {
             case LIMITS -> client.sendGet(LIMITS_PATH, timeout, MAX_REPLY_BYTES);
@@ -158,7 +182,7 @@ final class ProviderProbe {
             firstStep = step;
             return describeFailure(step, reply);
         }
-        boolean lacksEndpoint = step == Step.LIMITS && status >= 400 && status < 500 && status != 401 && status != 403;
+        boolean lacksEndpoint = step == Step.LIMITS && isRequestError(status);
         if (step == Step.LOOKUP && KEY_REJECTION_STATUSES.contains(status)) {
             lookupIndex = (lookupIndex + 1) % lookupKeys.size();
             if (lookupIndex > 0) {
@@ -167,17 +191,22 @@ final class ProviderProbe {
         }
         if (status != STATUS_OK && !lacksEndpoint) {
             hasPassed &= !MISSING_ENDPOINT_STATUSES.contains(status);
-            // A failed read does not stop a gateway whose submissions may work.
-            return step != Step.LIMITS && failure.isEmpty() && !MISSING_ENDPOINT_STATUSES.contains(status)
-                    ? Future.succeededFuture("")
-                    : describeFailure(step, reply);
+            if (step == Step.LIMITS || !failure.isEmpty() || MISSING_ENDPOINT_STATUSES.contains(status)) {
+                return describeFailure(step, reply);
+            }
+            // One failed read does not stop a gateway whose submissions may work. The failure of both is an outage.
+            return step == Step.LOG && !isBankStatus(status)
+                    ? checkReachability(Step.LOOKUP)
+                    : Future.succeededFuture("");
         }
         return switch (step) {
             // The endpoint is optional, but a wrong URL gives the same reply. So the required ones must answer too.
-            case LIMITS ->
-                (failure.isEmpty() && !identifiesApi) || (status == STATUS_OK && isLimitsReply(reply))
-                        ? Future.succeededFuture("")
-                        : runStep(Step.LOG);
+            case LIMITS -> {
+                if (failure.isEmpty() && !identifiesApi) {
+                    yield Future.succeededFuture("");
+                }
+                yield status == STATUS_OK && isLimitsReply(reply) ? checkLogOrLookup() : runStep(Step.LOG);
+            }
             case LOG ->
                 reply.decodeReceipts("data") instanceof ReadResult.Page page
                         ? startLookup(page)

@@ -1,0 +1,132 @@
+package dev.payoutdb.testbed.provider;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests the HTTP adapter's probe against a load balancer that answers {@code /v1/limits} without the bank. */
+class LoadBalancerOutageTest extends AdapterFixture {
+    /** As a status, closes the connection without a reply. */
+    private static final int NO_REPLY = 0;
+
+    private final AtomicInteger probeCount = new AtomicInteger();
+    private volatile boolean servesLimits;
+    private volatile int logStatus = 200;
+    private volatile int lookupStatus = 200;
+    private HttpServer loadBalancer;
+
+    @BeforeEach
+    void startLoadBalancer() throws IOException {
+        loadBalancer = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleRequest);
+        loadBalancer.start();
+    }
+
+    @AfterEach
+    void stopLoadBalancer() {
+        loadBalancer.stop(0);
+    }
+
+    @ParameterizedTest(name = "status={0}, hasLimits={1}")
+    @CsvSource({
+        "301, false",
+        "401, false",
+        "403, false",
+        "502, false",
+        "503, false",
+        "401, true",
+        "404, true",
+        "502, true"
+    })
+    void isNotReadyDuringAnOutage(int status, boolean hasLimits) throws Exception {
+        connectToLoadBalancer(hasLimits);
+        await().until(adapter::isReady);
+        logStatus = status;
+        lookupStatus = status;
+        ReadResult read = awaitResult(onResult -> adapter.readReceiptLog("", onResult));
+        assertThat(read).isInstanceOf(ReadResult.Failed.class);
+
+        await().untilAsserted(() -> assertThat(adapter.getUnreadyReason()).contains("HTTP status " + status));
+        assertThat(adapter.isReady()).isFalse();
+
+        logStatus = 200;
+        lookupStatus = 200;
+        await().until(adapter::isReady);
+    }
+
+    @ParameterizedTest(name = "status={0}")
+    @ValueSource(ints = {502, NO_REPLY})
+    void isNotReadyAfterAStartDuringAnOutage(int status) {
+        logStatus = status;
+        lookupStatus = status;
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.isReady() || probeCount.get() > 1);
+        assertThat(adapter.isReady()).isFalse();
+    }
+
+    @ParameterizedTest(name = "logStatus={0}, lookupStatus={1}")
+    @CsvSource({"500, 200", "0, 200", "200, 500", "500, 422", "429, 429"})
+    void becomesReadyWithLimitHeadersIfOneReadIsAnswered(int newLogStatus, int newLookupStatus) {
+        logStatus = newLogStatus;
+        lookupStatus = newLookupStatus;
+        connectToLoadBalancer(true);
+
+        await().until(adapter::isReady);
+    }
+
+    @ParameterizedTest(name = "logStatus={0}, lookupStatus={1}")
+    @CsvSource({"500, 200", "200, 500"})
+    void staysReadyIfOnlyOneReadFails(int newLogStatus, int newLookupStatus) throws Exception {
+        connectToLoadBalancer(false);
+        await().until(adapter::isReady);
+        int initialProbeCount = probeCount.get();
+        logStatus = newLogStatus;
+        lookupStatus = newLookupStatus;
+        this.<ReadResult>awaitResult(onResult -> adapter.readReceiptLog("", onResult));
+        this.<ReadResult>awaitResult(onResult -> adapter.lookUpReceipts(List.of("key"), onResult));
+
+        await().until(() -> probeCount.get() > initialProbeCount);
+        await().during(Duration.ofSeconds(1)).until(adapter::isReady);
+    }
+
+    private void connectToLoadBalancer(boolean hasLimits) {
+        servesLimits = hasLimits;
+        replaceAdapter(loadBalancer.getAddress().getPort());
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            String path = exchange.getRequestURI().getPath();
+            int status = path.equals("/v1/receipts") ? logStatus : lookupStatus;
+            if (path.equals("/v1/limits")) {
+                probeCount.incrementAndGet();
+                status = servesLimits ? 200 : 404;
+                if (servesLimits) {
+                    exchange.getResponseHeaders().add("Max-Payouts-Per-Request", "1000");
+                }
+            }
+            if (status != NO_REPLY) {
+                byte[] body = "{\"data\": [], \"receipts\": []}".getBytes(StandardCharsets.UTF_8);
+                exchange.sendResponseHeaders(status, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        }
+    }
+}
