@@ -38,6 +38,7 @@ import dev.payoutdb.cli.pay.PayCommand;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.StartTimeSource;
+import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.core.text.ControlCharacters;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.testbed.provider.ProviderMain;
@@ -54,6 +55,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -151,8 +153,21 @@ public final class PayoutdbCommand implements StartTimeSource {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(PayoutdbCommand::executeCommand)
                 .setParameterExceptionHandler((error, _) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command.getErr()));
+    }
+
+    /** Replaces the exit codes that vouch for complete output if that output could not be written. */
+    private static int executeCommand(ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        Terminal terminal = new Terminal(parseResult.asCommandLineList().getLast());
+        if (!terminal.hasOutputFailed()) {
+            return exitCode;
+        }
+        terminal.printNote(
+                "error: Standard output could not be written, and is incomplete. Any change that the command made stays in effect.");
+        return exitCode == ExitCodes.OK || exitCode == ExitCodes.ATTENTION ? ExitCodes.FAILURE : exitCode;
     }
 
     private static int reportUsageError(ParameterException error) {

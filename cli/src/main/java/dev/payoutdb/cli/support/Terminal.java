@@ -7,11 +7,18 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine;
 
 /** Prints results to standard output and notes to standard error. Every line passes through {@link ControlCharacters#escape}. */
 public final class Terminal {
+    private static final int FILE_TYPE_MASK = 0xF000;
+    private static final int FILE_TYPE_PIPE = 0x1000;
+    /** Some shells connect a pipeline with sockets. */
+    private static final int FILE_TYPE_SOCKET = 0xC000;
+
     private final PrintWriter output;
     private final PrintWriter errorOutput;
 
@@ -52,6 +59,20 @@ public final class Terminal {
     /** Returns whether standard output is closed, as after {@code | head}. */
     public boolean isOutputClosed() {
         return output.checkError() || System.out.checkError();
+    }
+
+    /** Returns whether a write to standard output has failed, other than because the reader of a pipe has exited. */
+    public boolean hasOutputFailed() {
+        return isOutputClosed() && !isOutputPiped();
+    }
+
+    private static boolean isOutputPiped() {
+        try {
+            int fileType = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK;
+            return fileType == FILE_TYPE_PIPE || fileType == FILE_TYPE_SOCKET;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
     }
 
     public void clearScreen() {
