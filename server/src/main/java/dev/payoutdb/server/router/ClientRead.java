@@ -8,6 +8,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class ClientRead {
     private String servedBy = "";
     private @Nullable WholeTokenCheck tokenCheck;
     private @Nullable Boolean hasForeignToken;
+    private boolean showsCancelledRunKeys;
 
     ClientRead(Environment environment, ReadDispatcher dispatcher, ShardHints hints, ReadOptions options) {
         this.hints = hints;
@@ -80,7 +82,7 @@ final class ClientRead {
     private void readPayoutThroughClaim(String key, Consumer<Result<StoredPayout>> callback) {
         // Without the account, a caller cannot tell whether its token covers the claim's shard or the payout's.
         long absenceMaxStalenessMs =
-                options.token().isEmpty() ? options.maxStalenessMs().orElse(0) : 0;
+                options.hasToken() ? 0 : options.maxStalenessMs().orElse(0);
         ShardRead read = createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, result -> {
             if (result.getStatus() == ReadResult.Status.FOUND) {
                 hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
@@ -164,6 +166,12 @@ final class ClientRead {
                         result.getStatus() == ReadResult.Status.FOUND
                                 ? new Result.Success<>(result.getAccount())
                                 : createNotFound("No account has this ID."))));
+    }
+
+    /** Lists the {@code limit} newest payouts, for a reply that also shows {@link PayoutPage#cancelledRunKeys}. */
+    void listPayoutsWithCancelledRunKeys(String accountId, int limit, Consumer<Result<PayoutPage>> callback) {
+        showsCancelledRunKeys = true;
+        listPayouts(accountId, "", limit, new ArrayList<>(), callback);
     }
 
     /** Appends payouts to {@code page}, from {@code cursor} or, if that is empty, from the newest. */
@@ -254,6 +262,11 @@ final class ClientRead {
             StoredPayout payout = result.getPayouts(index);
             replyToken = replyToken.advance(
                     shard, payout.getVersionEpoch(), payout.getVersion(), result.getOriginFingerprint());
+        }
+        if (showsCancelledRunKeys && result.getCancelledRunKeysCount() > 0) {
+            // These keys have no version, so only the node's position covers them.
+            replyToken = replyToken.advance(
+                    shard, result.getCurrentEpoch(), result.getCurrentPosition(), result.getOriginFingerprint());
         }
     }
 

@@ -174,8 +174,8 @@ public final class Router {
             List<String> accountIds, int limit, ReadOptions options, Consumer<BatchResponse<AccountKeys>> callback) {
         checkBatchSize(Math.multiplyExact(accountIds.size(), limit));
         ClientRead read = createRead(options);
-        BiConsumer<String, Consumer<Result<AccountKeys>>> accountReader = (accountId, onResult) -> read.listPayouts(
-                accountId, "", limit, new ArrayList<>(), result -> onResult.accept(selectKeys(result)));
+        BiConsumer<String, Consumer<Result<AccountKeys>>> accountReader = (accountId, onResult) ->
+                read.listPayoutsWithCancelledRunKeys(accountId, limit, result -> onResult.accept(selectKeys(result)));
         new BulkLookup<>(read, accountIds, accountReader, callback).startReads();
     }
 

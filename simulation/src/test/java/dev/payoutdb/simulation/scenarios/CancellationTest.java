@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.router.AccountKeys;
+import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -75,6 +76,34 @@ class CancellationTest extends ForcedScenario {
                 .allSatisfy(result -> assertThat(
                                 Results.findValue(result).orElseThrow().cancelledRunKeys())
                         .containsExactly(line.getIdempotencyKey()));
+        stall.remove();
+    }
+
+    @SeededTest
+    void keepsListingATooLatePayoutToASessionThatHasSeenIt(long seed) {
+        start(seed);
+        PayoutRequest line = submitPayout(RUN);
+        awaitState(line.getIdempotencyKey(), PayoutState.PAID);
+        cluster.runFor(1_000);
+        PacketFilter stall = stallReplication();
+        assertThat(cancelPayRun()).containsExactly(PayoutState.PAID);
+
+        Machine router = getMachine("router-west");
+        SessionToken token = SessionToken.createEmpty(cluster.getTopology().getClusterId());
+        for (int index = 0; index < 10; index++) {
+            ReadOptions options = new ReadOptions(token, OptionalLong.empty());
+            List<BatchResponse<AccountKeys>> responses = new ArrayList<>();
+            router.getLoop()
+                    .execute(() -> router.getRouter()
+                            .readAccountKeys(List.of(line.getAccountId()), 1, options, responses::add));
+            runUntil("the lookup is answered", () -> !responses.isEmpty());
+
+            AccountKeys keys =
+                    Results.findValue(responses.getFirst().results().getFirst()).orElseThrow();
+            assertThat(keys.cancelledRunKeys()).containsExactly(line.getIdempotencyKey());
+            token = responses.getFirst().token();
+            cluster.runFor(500);
+        }
         stall.remove();
     }
 

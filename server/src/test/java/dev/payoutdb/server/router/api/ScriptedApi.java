@@ -7,6 +7,8 @@ import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** The real HTTP API and router, over two primaries whose replies to operator requests a test chooses. */
 final class ScriptedApi implements AutoCloseable, Network {
@@ -40,6 +43,9 @@ final class ScriptedApi implements AutoCloseable, Network {
 
     /** The reply to every request for the coordinator, which is silent while this is null. */
     volatile CoordinatorReply coordinatorReply;
+
+    /** Returns the result of a client's read. The primaries ignore reads while this is null. */
+    volatile Function<ReadQuery, ReadResult.Builder> readHandler;
 
     /** Delays the replies of shard 1 to operator requests. */
     volatile long secondShardDelayMs;
@@ -116,6 +122,12 @@ final class ScriptedApi implements AutoCloseable, Network {
                     .setPrimary(peer));
         } else if (request.hasAdminRequest()) {
             reply.setAdminReply(primaries.apply(request.getShard(), request.getAdminRequest()));
+        } else if (request.hasReadRequest() && readHandler != null) {
+            List<ReadQuery> queries = request.getReadRequest().getQueriesList();
+            for (int index = 0; index < queries.size(); index++) {
+                reply.getReadReplyBuilder()
+                        .addResults(readHandler.apply(queries.get(index)).setIndex(index));
+            }
         } else if (request.hasCoordinatorRequest() && coordinatorReply != null) {
             reply.setCoordinatorReply(coordinatorReply);
         } else {

@@ -49,6 +49,7 @@ public final class Exchange {
     private final @Nullable Route route;
     private final IntConsumer statusListener;
 
+    private final boolean hasRequestToken;
     private @Nullable Credential credential;
     private Runnable credentialCheck = () -> {};
     private SessionToken token;
@@ -94,6 +95,7 @@ public final class Exchange {
         List<String> tokens = request.headers().getAll(SESSION_TOKEN);
         String header = tokens.size() == 1 ? tokens.getFirst() : String.join(",", tokens);
         this.undecodedToken = header.isEmpty() ? null : header;
+        this.hasRequestToken = !header.isEmpty();
     }
 
     /**
@@ -127,6 +129,11 @@ public final class Exchange {
     @Nullable
     String getUndecodedToken() {
         return undecodedToken;
+    }
+
+    /** Returns whether the request has a session token, even one without entries. */
+    public boolean hasRequestToken() {
+        return hasRequestToken;
     }
 
     public SessionToken getToken() {

@@ -267,7 +267,11 @@ public final class ClientEndpoints {
     }
 
     private static ReadOptions createReadOptions(Exchange exchange) {
-        return new ReadOptions(exchange.getToken(), exchange.getQuery().getMaxStalenessMs());
+        return new ReadOptions(
+                exchange.getToken(),
+                exchange.hasRequestToken(),
+                exchange.getQuery().getMaxStalenessMs(),
+                false);
     }
 
     private static <T> Consumer<Response<T>> createReadCallback(Exchange exchange, Continuation<T> continuation) {
