@@ -282,6 +282,7 @@ paths:
       summary: Stop a payout that is not sent yet
       description: >-
         Safe to repeat. If it is too late, the reply is 409 `precondition_failed`. The key stays used.
+        During the first reading of a bank's log, the payout is stopped but stays `pending`, and the reply is 503.
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'

@@ -2,14 +2,20 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -18,14 +24,17 @@ import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.Cancellations;
+import dev.payoutdb.simulation.workload.Results;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first read of a bank's log includes all that another system paid before. The bank fails a test at a second arrival. */
-class FirstReadTest extends Scenario {
+class FirstReadTest extends ForcedScenario {
     private static final long SEED = 2;
     private static final long LAG_MS = 60_000;
 
@@ -112,43 +121,106 @@ class FirstReadTest extends Scenario {
         assertThat(cancelPayRun("run")).isPresent();
 
         List<String> keys = List.of(key, writeInPayRun("run"));
-        assertThat(keys).allMatch(cancelled -> readPayout(cancelled).getState() == PayoutState.CANCELLED);
+        assertThat(keys).allMatch(cancelled -> readPayout(cancelled).getState() == PayoutState.PENDING);
         assertThat(getModel().areLedgersSignedOff()).isFalse();
         assertOnlyANewPayoutIsSent();
+        assertThat(keys).allMatch(cancelled -> readGroup(cancelled) == CancellationGroup.STOPPED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoRowAsStoppedBeforeTheFirstReadEnds(boolean changesBank) {
+        startFirstRead(changesBank);
+        List<PayoutRequest> paidRequests = List.of(addDelayedReceipt(), addDelayedReceipt());
+        String paidKey = writeInPayRun(paidRequests.getFirst(), "run");
+        String unpaidKey = writeInPayRun("run");
+
+        assertThat(cancelPayRun("run").orElseThrow().getStoppedCount()).isZero();
+
+        String laterKey = writeInPayRun(paidRequests.getLast(), "run");
+        List<String> keys = List.of(paidKey, unpaidKey, laterKey);
+        assertThat(keys).map(this::readGroup).containsOnly(CancellationGroup.UNDECIDED);
+        cluster.runFor(2 * LAG_MS);
+        assertThat(keys)
+                .map(this::readGroup)
+                .containsExactly(CancellationGroup.TOO_LATE, CancellationGroup.STOPPED, CancellationGroup.TOO_LATE);
+        assertThat(bank.getReceipts()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void completesAnUnconfirmedCancellationAfterAFailover(boolean changesBank, boolean cancelsPayRun) {
+        startFirstRead(changesBank);
+        PayoutRequest request = createRequest();
+        String key = writeInPayRun(request, "run");
+
+        assertThat(cancelPayout(request)).isEqualTo(Code.OUTCOME_UNKNOWN);
+        if (cancelsPayRun) {
+            assertThat(cancelPayRun("run")).isPresent();
+        }
+
+        assertThat(readGroup(key)).isEqualTo(CancellationGroup.UNDECIDED);
+        cluster.runFor(OBSERVATION_MS);
+        awaitPromotionAfter(cluster.getPrimary(0)::crash);
+        assertOnlyANewPayoutIsSent();
+        assertThat(readGroup(key)).isEqualTo(CancellationGroup.CANCELLED_EARLIER);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
     }
 
     @Test
-    void stopsTheReplacementOfACancelledPayoutThatAnEarlierSystemPaid() {
-        startFirstRead();
+    void commitsAWriteOffButConfirmsItOnlyAfterTheFirstRead() {
+        startAtSecondBank();
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(OBSERVATION_MS);
         PayoutRequest request = createRequest();
-        bank.hideReceipts(request.getIdempotencyKey(), LAG_MS / 2);
-        bank.addForeignReceipt(request);
         String key = write(createSession(), request);
-        operator.cancelPayout(0, key);
-        String replacementKey = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.CANCELLED)));
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        PayoutRequest replacement = Reissues.createRequest(readPayout(key));
+        write(createSession(), replacement);
+        changeToFirstBank();
+        operator.setOutboxPaused(0, false);
+
+        assertThat(writeOffPayout(key)).isEqualTo(Code.OUTCOME_UNKNOWN);
+
+        assertOnlyANewPayoutIsSent();
+        assertThat(writeOffPayout(key)).isEqualTo(Code.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsTheReplacementOfACancelledPayoutThatAnEarlierSystemPaid(boolean changesBank) {
+        startFirstRead(changesBank);
+        PayoutRequest request = addDelayedReceipt();
+        String key = write(createSession(), request);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OUTCOME_UNKNOWN);
+        PayoutRequest replacement = Reissues.createRequest(readPayout(key));
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().writePayouts(List.of(replacement), onResults));
 
         cluster.runFor(2 * LAG_MS);
 
-        assertThat(awaitState(key, PayoutState.PAID).getConflictOpen()).isTrue();
-        assertThat(readPayout(replacementKey).getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(Results.findErrorCode(results.getFirst())).contains(ErrorCode.INVALID_REQUEST);
+        awaitState(key, PayoutState.PAID);
+        assertThat(cancelPayout(request)).isEqualTo(Code.PRECONDITION_FAILED);
         awaitReceipts(List.of(writePayout()));
-        assertThat(bank.findReceipt(replacementKey)).isNull();
+        assertThat(bank.findReceipt(replacement.getIdempotencyKey())).isNull();
     }
 
     @Test
     void cancelsDuringTheLagBoundAfterAChangeOfBank() {
-        startFirstRead();
-        setProvider(TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("second")));
-        cluster.runFor(2 * LAG_MS);
-        setProvider(cluster.getTopology());
-        cluster.runFor(OBSERVATION_MS);
+        startFirstRead(true);
         PayoutRequest request = createRequest();
         write(createSession(), request);
         writeInPayRun("run");
+        operator.setOutboxPaused(0, true);
 
-        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OUTCOME_UNKNOWN);
         assertThat(cancelPayRun("run")).isPresent();
 
+        cluster.runFor(2 * LAG_MS);
+        assertThat(cancelPayout(request)).isEqualTo(Code.OK);
+        assertThat(cancelPayRun("run").orElseThrow().getStoppedCount()).isOne();
+        operator.setOutboxPaused(0, false);
         assertOnlyANewPayoutIsSent();
     }
 
@@ -172,13 +244,81 @@ class FirstReadTest extends Scenario {
         assertOnlyANewPayoutIsSent();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Disks from before a change of bank give the same evidence",
+            withExceptions = AssertionError.class)
+    void startsNoRestoreAfterAChangeOfBankDuringAFullStop() {
+        runSetUp(() -> {
+            startAtSecondBank();
+            PayoutRequest request = createRequest();
+            bank.addForeignReceipt(request);
+            operator.setOutboxPaused(0, true);
+            cluster.runFor(OBSERVATION_MS);
+            write(createSession(), request);
+            cluster.getMachines().forEach(Machine::cutPower);
+            setProvider(cluster.getTopology());
+            cluster.healAll();
+            cluster.runFor(3 * LAG_MS);
+        });
+
+        PromotionCause cause = getNewestLedger().getStart().getCause();
+        if (cause == PromotionCause.RESTORE) {
+            signOffWithoutResume(0);
+        }
+        resumeOutbox(0);
+        assertThat(cause).isNotEqualTo(PromotionCause.RESTORE);
+    }
+
     private void startFirstRead() {
         createCluster(SEED, createConfig().set(Setting.ASSUME_UNUSED_BANK, 0));
         awaitPromotionAfter(cluster::healAll);
     }
 
-    private String writeInPayRun(String payRunId) {
+    private void startFirstRead(boolean changesBank) {
+        if (changesBank) {
+            startAtSecondBank();
+            changeToFirstBank();
+        } else {
+            startFirstRead();
+        }
+    }
+
+    private void startAtSecondBank() {
+        startFirstRead();
+        setProvider(TopologyEdits.setProvider(cluster.getTopology(), new ProviderSpec("second")));
+        cluster.runFor(2 * LAG_MS);
+    }
+
+    private void changeToFirstBank() {
+        setProvider(cluster.getTopology());
+        cluster.runFor(OBSERVATION_MS);
+    }
+
+    private PayoutRequest addDelayedReceipt() {
         PayoutRequest request = createRequest();
+        bank.hideReceipts(request.getIdempotencyKey(), LAG_MS / 2);
+        bank.addForeignReceipt(request);
+        return request;
+    }
+
+    private CancellationGroup readGroup(String key) {
+        return CancellationGroup.classify(readPayout(key));
+    }
+
+    private Code writeOffPayout(String key) {
+        OperatorAction.Builder action = OperatorAction.newBuilder()
+                .setAttribution(Attribution.newBuilder().setActor("operator").setReason("Paid by cheque"))
+                .setWriteOffIdempotencyKey(key);
+        Result<AdminReply> result = awaitResult(onResult -> operator.requestAction(0, action, onResult));
+        return Results.findValue(result).orElseThrow().getActionResults(0).getCode();
+    }
+
+    private String writeInPayRun(String payRunId) {
+        return writeInPayRun(createRequest(), payRunId);
+    }
+
+    private String writeInPayRun(PayoutRequest request, String payRunId) {
         this.<List<Result<WrittenPayout>>>awaitResult(
                 onResults -> createSession().writePayouts(List.of(request), payRunId, onResults));
         return readPayout(request.getIdempotencyKey()).getEvidence().getIdempotencyKey();

@@ -91,6 +91,9 @@ final class PayoutActions {
                 action.getAttribution().equals(payout.getCancelledBy()) && !PayoutRules.isCancelledOnlyByPayRun(payout);
         StoredPayout before = state.findPayout(action.getCancelIdempotencyKey());
         boolean isRecorded = before != null
+                && !(state.defersCancellations()
+                        && before.hasDeferredCancellation()
+                        && action.getAttribution().equals(before.getDeferredCancellation()))
                 && (state.isCancellable(before)
                         || (PayoutRules.isCancelledUnsent(before)
                                 && !PayoutOutcomes.mayBePaid(before)
@@ -115,6 +118,14 @@ final class PayoutActions {
         return AdminResults.create(Code.NOT_PRIMARY, "The shard cannot tell yet which payouts were sent. " + cause);
     }
 
+    private static AdminResult.Builder createUnconfirmedResult(String effect) {
+        return AdminResults.create(
+                        Code.OUTCOME_UNKNOWN,
+                        effect
+                                + " But an earlier system may have paid it, so do not pay the wage in another way yet. Repeat the request once the bank's log has been read, after its lag bound, 5 minutes by default.")
+                .setPartlyApplied(true);
+    }
+
     private AdminResult.Builder describeCancellation(StoredPayout payout) {
         Optional<ConflictingReceipt> conflict = PayoutOutcomes.findPayingConflict(payout);
         if (conflict.isPresent()) {
@@ -125,6 +136,9 @@ final class PayoutActions {
                     ? createRefusal(
                             "An operator has already closed the payout. It will not be sent again, but may have been sent before.")
                     : AdminResult.newBuilder();
+        }
+        if (state.isCancellable(payout) && payout.hasDeferredCancellation()) {
+            return createUnconfirmedResult("The cancellation is recorded, and the payout will not be sent.");
         }
         if (state.isCancellable(payout)) {
             return AdminResults.create(
@@ -149,8 +163,17 @@ final class PayoutActions {
                 payout -> ReplacementRules.permitsWriteOff(state, payout),
                 payout -> PayoutOutcomes.isWrittenOffByOperator(payout)
                                 && action.getAttribution().equals(payout.getWrittenOffBy())
-                        ? AdminResult.newBuilder()
+                                && ReplacementRules.getLastOfChain(state, payout)
+                                                .getState()
+                                        != PayoutState.PAID
+                        ? describeCommittedWriteOff()
                         : createRefusal(describeWriteOffRefusal(payout)));
+    }
+
+    private AdminResult.Builder describeCommittedWriteOff() {
+        return state.defersCancellations()
+                ? createUnconfirmedResult("The write-off is recorded, and the wage will not be sent.")
+                : AdminResult.newBuilder();
     }
 
     private String describeWriteOffRefusal(StoredPayout payout) {
@@ -170,8 +193,9 @@ final class PayoutActions {
             Function<StoredPayout, AdminResult.Builder> describeResult) {
         StoredPayout before = state.findPayout(idempotencyKey);
         // A write-off states that no replacement is paid, which an unsettled contradiction may still disprove.
-        Optional<String> cause = state.findIncompleteHistoryCause()
-                .filter(_ -> action.hasWriteOffIdempotencyKey() || (before == null && !state.isHistoryComplete()));
+        Optional<String> cause = before == null && !state.isHistoryComplete()
+                ? state.findIncompleteHistoryCause()
+                : state.findCancellationBlocker().filter(_ -> action.hasWriteOffIdempotencyKey());
         if (cause.isPresent()) {
             return () -> createIncompleteHistoryRefusal(cause.get());
         }

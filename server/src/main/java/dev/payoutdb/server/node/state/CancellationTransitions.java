@@ -46,7 +46,9 @@ final class CancellationTransitions {
 
     void cancelPayout(String idempotencyKey, Attribution requester, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
-        if (state.isCancellable(payout)) {
+        if (state.isCancellable(payout) && state.defersCancellations()) {
+            updater.update(payout, stamp, row -> row.setDeferredCancellation(requester));
+        } else if (state.isCancellable(payout)) {
             updater.update(
                     payout,
                     stamp,
@@ -157,6 +159,9 @@ final class CancellationTransitions {
         boolean followsWriteOff = state.usesRulesOfVersion4()
                 && PayoutRules.hasPredecessor(
                         payout.getEvidence(), state::findPayoutView, StoredPayoutOrBuilder::hasWrittenOffBy);
+        if (state.defersCancellations() && !followsWriteOff) {
+            return;
+        }
         if (state.isCancellable(payout)) {
             updater.update(
                     payout,
@@ -215,5 +220,11 @@ final class CancellationTransitions {
 
     static void markCancelled(StoredPayout.Builder row, Attribution requester) {
         row.setState(PayoutState.CANCELLED).setCancelledBy(requester).setBatchPosition(0);
+        if (row.hasDeferredCancellation()) {
+            row.setCancelledBy(row.getDeferredCancellation())
+                    .setCancelledByKey(true)
+                    .clearCancellationSuperseded()
+                    .clearDeferredCancellation();
+        }
     }
 }

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the records that move a payout toward the bank: batches and their outcomes. */
 final class OutboxTransitions {
@@ -33,11 +34,11 @@ final class OutboxTransitions {
             if (!PayoutRules.isSendable(payout)) {
                 continue;
             }
-            Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
+            Attribution cancellation = findCancellation(payout);
             if (state.ledgers.isAccountWithheld(payout.getEvidence().getAccountId())) {
                 withholdContradicted(key, stamp);
-            } else if (runCancellation != null) {
-                updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, runCancellation));
+            } else if (cancellation != null) {
+                updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, cancellation));
             } else if (isCountermanded(payout)) {
                 updater.update(payout, stamp, row -> row.setState(PayoutState.CANCELLED));
             } else {
@@ -50,6 +51,12 @@ final class OutboxTransitions {
             state.openBatches.put(stamp.position(), stored);
             state.tables.batches.insert(stamp.position(), stored);
         }
+    }
+
+    private @Nullable Attribution findCancellation(StoredPayoutOrBuilder payout) {
+        return payout.hasDeferredCancellation()
+                ? payout.getDeferredCancellation()
+                : state.tables.payRuns.findCancellation(payout.getEvidence());
     }
 
     /** Release 0.4.0 accepted such replacements. They stay owed, so that an operator reviews them. */
@@ -160,9 +167,9 @@ final class OutboxTransitions {
             updater.setBatchPosition(payout, 0, stamp);
             return;
         }
-        Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
-        if (runCancellation != null) {
-            updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, runCancellation));
+        Attribution cancellation = findCancellation(payout);
+        if (cancellation != null) {
+            updater.update(payout, stamp, row -> CancellationTransitions.markCancelled(row, cancellation));
             return;
         }
         PayoutState next = state.replacesPaidPayout(payout.getEvidence()) ? PayoutState.CANCELLED : PayoutState.PENDING;

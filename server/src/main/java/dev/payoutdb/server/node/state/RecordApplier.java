@@ -160,7 +160,7 @@ final class RecordApplier {
         }
         // If the payout is not cancellable yet, the batch that would admit it cancels it.
         Attribution runCancellation = state.tables.payRuns.findCancellation(evidence);
-        if (runCancellation != null && state.isCancellable(payout)) {
+        if (runCancellation != null && state.isCancellable(payout) && !state.defersCancellations()) {
             CancellationTransitions.markCancelled(payout, runCancellation);
         }
         updater.insert(payout, stamp);

@@ -310,10 +310,21 @@ public final class ShardState implements StateView {
 
     /**
      * As {@link #findIncompleteHistoryCause}, but only for this cluster's sends. A new shard has made none, so its first read
-     * blocks no cancellation. Earlier releases committed no cancellation during that read, so their records keep their results.
+     * only {@linkplain #defersCancellations defers} a cancellation.
      */
     public Optional<String> findCancellationBlocker() {
-        return findSignOffBlocker(blocker -> !blocker.equals(Ledger.FIRST_READ_CAUSE));
+        return findSignOffBlocker(blocker -> !usesRulesOfVersion5() || !blocker.equals(Ledger.FIRST_READ_CAUSE));
+    }
+
+    /**
+     * Returns whether a cancellation leaves its payouts pending, because the first read of the bank's log may still show that
+     * an earlier system paid them. Afterwards their batch or a repetition cancels them.
+     */
+    public boolean defersCancellations() {
+        return usesRulesOfVersion5()
+                && (findSignOffBlocker(Ledger.FIRST_READ_CAUSE::equals).isPresent()
+                        || (!getConfiguration().isEmpty()
+                                && !hasReadReceiptLog(getConfiguration().getProvider())));
     }
 
     private Optional<String> findSignOffBlocker(Predicate<String> filter) {
