@@ -75,6 +75,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final WitnessQuorum quorum;
     private final CommitLog commitLog;
     private final FollowerTracker followers;
+    private final RecoveryTrimmer recoveryTrimmer;
     private final PayoutAppender appender;
     private final WriteHandler writes;
     private final WritePacer writePacer;
@@ -105,6 +106,7 @@ final class Primary implements NodeRole, WitnessRetention {
         quorum = new WitnessQuorum(context, scope, leadership, this);
         commitLog = new CommitLog(context, scope, quorum, leadership.getEpoch());
         followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow);
+        recoveryTrimmer = new RecoveryTrimmer(context, scope, leadership, quorum);
         appender = new PayoutAppender(state, commitLog);
         writes = new WriteHandler(context, scope, commitLog, appender);
         writePacer = new WritePacer(context, scope, this::handleWrites);
@@ -145,6 +147,7 @@ final class Primary implements NodeRole, WitnessRetention {
             GatewayFence.sendQueries(context, getEpoch());
         }
         commitLog.start();
+        scope.repeat(FollowerTracker.SITE_POLL_INTERVAL_MS, () -> runIf(!isActive(), recoveryTrimmer::pollLostSites));
         outbox.acceptPulls();
         reconciler.prepareSources(leadership);
         commitLog.awaitEpochStart(() -> {
@@ -243,14 +246,15 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     private void receiveFollowerReport(String follower, FollowerReport report) {
+        boolean hasOtherHistory = context.getState().getLedgers().conflictsWith(report.getEpochHistory());
+        FollowerReport checkedReport =
+                hasOtherHistory ? report.toBuilder().setLacksState(true).build() : report;
         if (isActive()) {
             reconciler.observeFollower(follower, report);
-            boolean hasOtherHistory = context.getState().getLedgers().conflictsWith(report.getEpochHistory());
-            followers.receive(
-                    follower,
-                    hasOtherHistory ? report.toBuilder().setLacksState(true).build() : report);
+            followers.receive(follower, checkedReport);
         } else {
             heldReports.put(follower, report);
+            recoveryTrimmer.receiveReport(follower, checkedReport);
         }
     }
 
@@ -400,17 +404,19 @@ final class Primary implements NodeRole, WitnessRetention {
                 .anyMatch(name -> !name.equals(witness.getName()) && !bodyRecovery.isSearched(name));
     }
 
-    /** A witness with room also keeps what a lagging replica lacks, so that it can be promoted if the standby is lost too. */
     @Override
     public long getTrimPosition(WitnessLink witness) {
-        if (!isActive()) {
-            return 0;
-        }
+        long position = isActive() ? computeActiveTrimPosition(witness) : recoveryTrimmer.computeTrimPosition(witness);
+        return Math.max(0, position - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS));
+    }
+
+    /** A witness with room also keeps what a lagging replica lacks, so that it can be promoted if the standby is lost too. */
+    private long computeActiveTrimPosition(WitnessLink witness) {
         long position = bodyRecovery.limitTrimPosition(witness.getName(), followers.getReplicatedPosition());
         if (witness.getUsedCapacityPercent() < REPLICA_RETENTION_CAPACITY_PERCENT) {
             position = Math.min(position, followers.getSlowestPosition());
         }
-        return Math.max(0, position - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS));
+        return position;
     }
 
     /**

@@ -93,7 +93,13 @@ public final class CommitLog implements StateListener {
                     "witness_disks_full",
                     Severity.CRITICAL,
                     "shard " + context.shard(),
-                    "Pending payouts wait, because the witnesses' disks are almost full.",
+                    "Pending payouts wait, because the disks of these witnesses are almost full: %s."
+                            .formatted(String.join(
+                                    ", ",
+                                    quorum.getLinks().stream()
+                                            .filter(quorum::awaitsDiskSpace)
+                                            .map(WitnessLink::getName)
+                                            .toList())),
                     "Restore the lagging region, add disk space, or declare the region lost: payoutdb site declare-lost");
         }
     }

@@ -136,7 +136,7 @@ public final class WitnessLink {
         return space.compareTo(needed) <= 0;
     }
 
-    long getMatchedPosition() {
+    public long getMatchedPosition() {
         return matchedPosition;
     }
 

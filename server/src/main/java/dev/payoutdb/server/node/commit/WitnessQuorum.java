@@ -274,6 +274,16 @@ public final class WitnessQuorum {
         return lacksSpace(WitnessSpace.SPACE_FOR_PAYOUTS);
     }
 
+    /** Returns whether the disk of {@code link} has no space for batches, and a commit needs such a witness. */
+    public boolean awaitsDiskSpace(WitnessLink link) {
+        return !link.hasSpace(WitnessSpace.SPACE_FOR_BATCHES) && lacksSpace(WitnessSpace.SPACE_FOR_BATCHES);
+    }
+
+    /** Returns whether this node has fsynced its log through the epoch start. */
+    public boolean isEpochStartDurable() {
+        return durablePosition >= epochStartPosition;
+    }
+
     /** Returns whether a commit needs a witness with less space than {@code needed}. */
     boolean lacksSpace(WitnessSpace needed) {
         return links.stream().anyMatch(link -> !link.hasSpace(needed))

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 public final class FollowerTracker {
     private static final long REACHABLE_TIMEOUT_MS = 2_000;
     private static final long ANNOUNCE_INTERVAL_MS = 500;
-    private static final long SITE_POLL_INTERVAL_MS = 3_000;
+    public static final long SITE_POLL_INTERVAL_MS = 3_000;
 
     /** A standby that stays this long behind another node of its site gives way, because the witnesses trim by its position. */
     private static final long MAX_TIME_BEHIND_PEER_MS = 30_000;
@@ -78,10 +78,15 @@ public final class FollowerTracker {
     }
 
     public void receive(String follower, FollowerReport report) {
+        recordReport(follower, report);
+        sendAnnouncement(follower);
+    }
+
+    /** Counts {@code report} without announcing this node as the primary. */
+    public void recordReport(String follower, FollowerReport report) {
         followers.put(follower, new Progress(report, context.getMonotonicMs()));
         updateTargetPosition(follower);
         updatePositions();
-        sendAnnouncement(follower);
     }
 
     private void updateTargetPosition(String follower) {
@@ -141,7 +146,7 @@ public final class FollowerTracker {
                                 <= getReport(follower).getConnectivity());
     }
 
-    private void pollLostSites() {
+    public void pollLostSites() {
         List<String> coordinators = context.getProcessNames(ProcessKind.COORDINATOR);
         String coordinator = coordinators.get(context.environment().random().nextInt(coordinators.size()));
         scope.request(
@@ -220,7 +225,8 @@ public final class FollowerTracker {
         return context.getMonotonicMs() - startedAtMs <= REACHABLE_TIMEOUT_MS;
     }
 
-    private long computeReplicatedPosition() {
+    /** Returns the position that a node in each region has fsynced. Lost sites do not count. */
+    public long computeRegionPosition() {
         Map<String, Long> positionBySite = new TreeMap<>();
         Configuration configuration = context.getState().getConfiguration();
         configuration.getNodeSites().forEach((node, site) -> {
@@ -231,14 +237,15 @@ public final class FollowerTracker {
                 positionBySite.merge(site, agrees ? getDurablePosition(node) : 0, Math::max);
             }
         });
-        long position = positionBySite.values().stream()
-                .mapToLong(Long::longValue)
-                .min()
-                .orElse(0);
+        return positionBySite.values().stream().mapToLong(Long::longValue).min().orElse(0);
+    }
+
+    private long computeReplicatedPosition() {
+        long position = computeRegionPosition();
         // With one region left, the primary's disk must not become the only copy.
         position = Math.min(
                 position,
-                configuration.getNodeSites().entrySet().stream()
+                context.getState().getConfiguration().getNodeSites().entrySet().stream()
                         .filter(node -> !node.getKey().equals(context.getName()) && !isDeclaredLost(node.getValue()))
                         .mapToLong(node -> getDurablePosition(node.getKey()))
                         .max()
