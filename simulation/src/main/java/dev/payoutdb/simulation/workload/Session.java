@@ -71,6 +71,12 @@ public final class Session {
         List<PayoutSubmission> submissions = requests.stream()
                 .map(request -> new PayoutSubmission(request, payRunId, ""))
                 .toList();
+        submitPayouts(submissions, onResults);
+    }
+
+    public void submitPayouts(List<PayoutSubmission> submissions, Consumer<List<Result<WrittenPayout>>> onResults) {
+        List<PayoutRequest> requests =
+                submissions.stream().map(PayoutSubmission::request).toList();
         callRouter(OptionalLong.empty(), (target, demand) -> {
             List<WriteHistory.Attempt> attempts =
                     requests.stream().map(clients.writes::recordAttempt).toList();

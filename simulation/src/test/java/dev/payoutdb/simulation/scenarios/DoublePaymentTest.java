@@ -44,6 +44,56 @@ class DoublePaymentTest extends ForcedScenario {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void leavesNoConflictWhenARestoreRebuildsReturnsAndTheirReissues(int returnCount) {
+        start(1);
+        String key = writePayout();
+        awaitReceipts(List.of(key));
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        for (int index = 0; index < returnCount; index++) {
+            bank.returnPayout(key, "R02");
+            key = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.DECLINED)));
+            awaitState(key, PayoutState.PAID);
+        }
+
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        confirmAndSignOff();
+
+        awaitState(key, PayoutState.PAID);
+        assertThat(cluster.getPrimary(0).getNode().getState().getHeader().getConflictCount())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void closesTheConflictOfARebuiltChainOnlyWhenReturnsLeaveOnePayment(boolean isOldestReturnedFirst) {
+        start(1);
+        awaitReceipts(List.of(writePayout()));
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        PayoutRequest first = createRequest();
+        PayoutRequest second = Reissues.createRequest(loseAndCancel(first));
+        PayoutRequest third = Reissues.createRequest(loseAndCancel(second));
+        loseAndCancel(third);
+        List.of(first, second, third).forEach(this::addLatePayment);
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        confirmAndSignOff();
+
+        assertThat(returnAndCountConflicts(isOldestReturnedFirst ? first : third))
+                .isOne();
+        assertThat(returnAndCountConflicts(second)).isZero();
+    }
+
+    private long returnAndCountConflicts(PayoutRequest request) {
+        bank.returnPayout(request.getIdempotencyKey(), "R02");
+        awaitState(request.getIdempotencyKey(), PayoutState.DECLINED);
+        return cluster.getPrimary(0).getNode().getState().getHeader().getConflictCount();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void opensAConflictWhenARestoreRebuildsBothPayments(boolean isOriginalPaidFirst) {
         start(1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
@@ -303,6 +304,91 @@ class LostOrdersTest extends ForcedScenario {
 
         assertThat(writeInPayRun(Reissues.createRequest(readPayout(replacement.getIdempotencyKey())), ""))
                 .isInstanceOf(Result.Success.class);
+    }
+
+    @Test
+    void requiresTheReplayOfARebuiltReplacementThatFollowedThePayRunsCancellation() {
+        PayoutRequest replacement = rebuildReplacement(false, "other", () -> {
+            writeInPayRun(createRequest(), "run");
+            cancelPayRun();
+            cluster.runFor(3_000);
+        });
+        PayoutRequest reissue = Reissues.createRequest(readPayout(replacement.getIdempotencyKey()));
+
+        assertError(writeInPayRun(reissue, ""), ErrorCode.INVALID_REQUEST);
+
+        writeInPayRun(replacement, "other");
+        String key = write(createSession(), reissue);
+        resumeOutbox(0);
+        assertThat(awaitState(key, PayoutState.PAID).getEvidence().getPayRunId())
+                .isEqualTo("other");
+    }
+
+    @Test
+    void returnsARebuiltReissueToAPayRunThatWasCancelledAfterTheLoss() {
+        start(1);
+        cancellations = new Cancellations(cluster, operator);
+        PayoutRequest original = createRequest();
+        writeInPayRun(createRequest(), "run");
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        writeInPayRun(original, "run");
+        String reissueKey = returnAndReissue(original.getIdempotencyKey());
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        signOffWithoutResume(0);
+        cancelPayRun();
+
+        writeInPayRun(original, "run");
+
+        assertThat(readPayout(reissueKey).getEvidence().getPayRunId()).isEqualTo("run");
+    }
+
+    @Test
+    void reissuesARebuiltReissueOfAPayoutWithoutAPayRun() {
+        start(1);
+        String originalKey = writePayout();
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        String reissueKey = returnAndReissue(originalKey);
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        confirmAndSignOff();
+
+        assertThat(readPayout(returnAndReissue(reissueKey)).getEvidence().getPayRunId())
+                .isEmpty();
+    }
+
+    @Test
+    void acceptsAReplacementThatItsBatchFirstSubmitsInACancelledPayRun() {
+        start(1);
+        PayoutRequest original = writeUnsentPayout();
+        cancelPayout(original);
+        writeInPayRun(createRequest(), "run");
+        cancelPayRun();
+        setBankConnected(true);
+        PayoutRequest replacement = original.toBuilder()
+                .setIdempotencyKey("replacement")
+                .setReplaces(original.getIdempotencyKey())
+                .build();
+        List<PayoutSubmission> batch =
+                List.of(new PayoutSubmission(replacement, "run", ""), new PayoutSubmission(replacement, "other", ""));
+
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().submitPayouts(batch, onResults));
+
+        assertError(results.getFirst(), ErrorCode.INVALID_REQUEST);
+        assertThat(results.getLast()).isInstanceOf(Result.Success.class);
+        assertThat(awaitState("replacement", PayoutState.PAID).getEvidence().getPayRunId())
+                .isEqualTo("other");
+    }
+
+    private String returnAndReissue(String key) {
+        awaitState(key, PayoutState.PAID);
+        bank.returnPayout(key, "R02");
+        String reissueKey = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.DECLINED)));
+        awaitState(reissueKey, PayoutState.PAID);
+        return reissueKey;
     }
 
     @Test

@@ -7,9 +7,11 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Adds to a pay run those payouts with its derived keys that have lost their run, or that precede pay runs. */
 final class DerivedKeyAdopter {
@@ -43,6 +45,10 @@ final class DerivedKeyAdopter {
         ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
             List<String> adoptedKeys = keys.stream()
                     .filter(key -> isAdoptable(payRunId, state.getPayoutView(key)))
+                    .flatMap(key -> Stream.concat(
+                            Stream.of(key),
+                            ReplacementRules.listRebuiltReissueKeys(state, state.getPayoutView(key), payRunId)
+                                    .stream()))
                     .toList();
             long position = adoptedKeys.isEmpty()
                     ? 0

@@ -8,7 +8,9 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /** Decides whether a failed payout may be paid again. */
@@ -86,10 +88,35 @@ public final class ReplacementRules {
         if (payRunId.equals(payout.getEvidence().getPayRunId())) {
             return payRunId;
         }
-        long cancellationPosition =
-                requireNonNull(state.getPayRuns().findPayRun(payRunId)).getCancellationPosition();
-        Ledger forced = requireNonNull(state.ledgers.find(payout.getEvidence().getForcedLedgerEpoch()));
-        return cancellationPosition != 0 && cancellationPosition <= forced.getEndPosition() ? "" : payRunId;
+        return wasCancelledBeforeLoss(state, payRunId, payout.getEvidence().getForcedLedgerEpoch()) ? "" : payRunId;
+    }
+
+    /** Returns the rebuilt reissues without a run that were in {@code payRunId} before the loss, if {@code original} was. */
+    public static List<String> listRebuiltReissueKeys(
+            ShardState state, StoredPayoutOrBuilder original, String payRunId) {
+        List<String> keys = new ArrayList<>();
+        StoredPayoutOrBuilder member = original;
+        while (!member.getReplacedBy().isEmpty()) {
+            member = state.getPayoutView(member.getReplacedBy());
+            PayoutEvidence evidence = member.getEvidence();
+            if (evidence.getForcedLedgerEpoch() == 0
+                    || !evidence.getPayRunId().isEmpty()
+                    || !Reissues.isReissue(evidence.getIdempotencyKey(), evidence.getReplaces())
+                    || wasCancelledBeforeLoss(state, payRunId, evidence.getForcedLedgerEpoch())) {
+                break;
+            }
+            keys.add(evidence.getIdempotencyKey());
+        }
+        return keys;
+    }
+
+    /** Returns whether {@code payRunId} was cancelled before the records that the ledger of {@code forcedLedgerEpoch} rebuilds. */
+    private static boolean wasCancelledBeforeLoss(ShardState state, String payRunId, long forcedLedgerEpoch) {
+        StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
+        return run != null
+                && run.getCancellationPosition() != 0
+                && run.getCancellationPosition()
+                        <= requireNonNull(state.ledgers.find(forcedLedgerEpoch)).getEndPosition();
     }
 
     /** Returns the newest replacement of {@code payout}, or itself without one. */

@@ -83,19 +83,46 @@ final class ReplacementTransitions {
         if (!state.usesRulesOfVersion5()) {
             return;
         }
+        List<StoredPayoutOrBuilder> paidMembers = listPaidMembers(listChain(changed));
+        if (paidMembers.size() > 1) {
+            int index = paidMembers.getFirst().getCommitPosition() == changed.getCommitPosition() ? 1 : 0;
+            updater.update(paidMembers.get(index), stamp, row -> {
+                if (!row.getConflictOpen()) {
+                    row.setConflictOpen(true).setConflictOnlyFromChain(true);
+                }
+            });
+        }
+    }
+
+    /** Closes the conflicts that only {@link #openConflictIfPaidTwice} has opened, if at most one payment is left. */
+    void closeConflictsUnlessPaidTwice(StoredPayoutOrBuilder changed, RecordStamp stamp) {
+        List<StoredPayoutOrBuilder> chain = listChain(changed);
+        for (StoredPayoutOrBuilder member : chain) {
+            if (member.getConflictOnlyFromChain() && listPaidMembers(chain).size() <= 1) {
+                updater.update(member, stamp, ReplacementTransitions::clearChainConflict);
+            }
+        }
+    }
+
+    static void clearChainConflict(StoredPayout.Builder row) {
+        if (row.getConflictOnlyFromChain()) {
+            row.clearConflictOpen().clearConflictOnlyFromChain();
+        }
+    }
+
+    /** Returns the chain of {@code payout}, oldest first. */
+    private List<StoredPayoutOrBuilder> listChain(StoredPayoutOrBuilder payout) {
         List<StoredPayoutOrBuilder> chain = new ArrayList<>();
-        for (StoredPayoutOrBuilder member = ReplacementRules.getLastOfChain(state, changed);
+        for (StoredPayoutOrBuilder member = ReplacementRules.getLastOfChain(state, payout);
                 member != null;
                 member = state.findReplacedPayout(member.getEvidence())) {
             chain.add(member);
         }
-        List<StoredPayoutOrBuilder> paidMembers = chain.reversed().stream()
-                .filter(member -> mayHaveOwnPayment(member, chain))
-                .toList();
-        if (paidMembers.size() > 1) {
-            int index = paidMembers.getFirst().getCommitPosition() == changed.getCommitPosition() ? 1 : 0;
-            updater.update(paidMembers.get(index), stamp, row -> row.setConflictOpen(true));
-        }
+        return chain.reversed();
+    }
+
+    private static List<StoredPayoutOrBuilder> listPaidMembers(List<StoredPayoutOrBuilder> chain) {
+        return chain.stream().filter(member -> mayHaveOwnPayment(member, chain)).toList();
     }
 
     /** One receipt can show on several members of {@code chain}. It counts for its own payout, or else for the oldest. */

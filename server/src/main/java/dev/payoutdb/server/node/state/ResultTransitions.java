@@ -338,7 +338,7 @@ final class ResultTransitions {
         StoredPayoutOrBuilder payout = state.getPayoutView(settlement.getIdempotencyKey());
         if (state.getVersion(payout) == settlement.getExpectedVersion()) {
             updateWithSuccessors(payout, stamp, row -> {
-                row.setConflictOpen(false).setConflictSettledBy(operator);
+                row.setConflictOpen(false).clearConflictOnlyFromChain().setConflictSettledBy(operator);
                 if (settlement.getReceiptsReversed()) {
                     IntStream.range(0, row.getConflictingReceiptsCount()).forEach(index -> markReversed(row, index));
                 }
@@ -368,16 +368,21 @@ final class ResultTransitions {
     private void updateResult(StoredPayoutOrBuilder payout, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
         boolean wasPaid = payout.getState() == PayoutState.PAID;
         boolean wasConflictOpen = payout.getConflictOpen();
-        updateWithSuccessors(payout, stamp, change);
+        updateWithSuccessors(payout, stamp, row -> {
+            ReplacementTransitions.clearChainConflict(row);
+            change.accept(row);
+        });
         if (payout.getEvidence().getReplaces().isEmpty()
                 && payout.getReplacedBy().isEmpty()) {
             return;
         }
         StoredPayoutOrBuilder updated = state.getPayoutView(payout.getEvidence().getIdempotencyKey());
-        // Only a settlement ends the alarm of a chain that is paid twice.
+        // Only a settlement ends the alarm of a chain that is still paid twice.
         if (!updated.getConflictOpen() && (wasConflictOpen || (!wasPaid && updated.getState() == PayoutState.PAID))) {
             replacements.openConflictIfPaidTwice(updated, stamp);
         }
+        // A return can be applied after the receipt of the replacement that followed it.
+        replacements.closeConflictsUnlessPaidTwice(updated, stamp);
     }
 
     private void updateWithSuccessors(

@@ -286,8 +286,7 @@ public final class ShardState implements StateView {
     }
 
     /** Returns the payout that {@code replacement} names in {@code replaces}. */
-    @Nullable
-    StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {
+    public @Nullable StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {
         return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
     }
 

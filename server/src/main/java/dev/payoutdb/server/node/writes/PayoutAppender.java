@@ -106,26 +106,40 @@ public final class PayoutAppender implements StateListener {
 
     /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */
     private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayout original) {
-        String originalPayRunId = ReplacementRules.getPossiblePayRunId(state, original);
         if (state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
-                || originalPayRunId.isEmpty()
                 || !submission.payRunId().isEmpty()) {
             return Optional.empty();
         }
-        if (!selectPayRun(submission).isEmpty()) {
-            // A payout joins a run only once, and the cancellation of a wrongly guessed run would end the wage.
-            return PayoutRules.isKnownOnlyFromReceipt(original)
-                    ? Optional.of(
-                            "The payout %s was rebuilt from the bank's receipt, which names no pay run. Submit the lost request with replaces of its chain again, and then repeat this request. Or pay it under a new key, with this key in replaces and a pay_run_id (--pay-run)."
-                                    .formatted(original.getEvidence().getIdempotencyKey()))
-                    : Optional.empty();
+        // A payout joins a run only once. In a wrong run, or in none, it would miss the cancellation of its own.
+        boolean joinsPayRun = !selectPayRun(submission).isEmpty();
+        StoredPayoutOrBuilder unclaimed = joinsPayRun && PayoutRules.isKnownOnlyFromReceipt(original)
+                ? original
+                : findUnclaimedReplacement(original);
+        if (unclaimed != null) {
+            return Optional.of(
+                    "The payout %s was rebuilt from the bank's receipt, which names no pay run. Submit the lost request with replaces of its chain again, and then repeat this request. Or pay it under a new key, with this key in replaces and a pay_run_id (--pay-run)."
+                            .formatted(unclaimed.getEvidence().getIdempotencyKey()));
         }
-        if (!state.getLedgers().mayRepeatLostOrders()) {
+        String originalPayRunId = ReplacementRules.getPossiblePayRunId(state, original);
+        if (joinsPayRun || originalPayRunId.isEmpty() || !state.getLedgers().mayRepeatLostOrders()) {
             return Optional.empty();
         }
         return Optional.of(
                 "The pay run %s is cancelled, and the shard has lost the records of whether that stopped this replacement. Until the outbox is resumed, it needs a pay_run_id (--pay-run): that ID if it preceded the cancellation, or another one to pay it."
                         .formatted(originalPayRunId));
+    }
+
+    /** Returns the rebuilt replacement whose replay must tell the pay run of {@code payout}, which may be that replacement. */
+    private @Nullable StoredPayoutOrBuilder findUnclaimedReplacement(StoredPayoutOrBuilder payout) {
+        StoredPayoutOrBuilder member = payout;
+        while (member != null && inheritsPayRun(member)) {
+            member = state.findReplacedPayout(member.getEvidence());
+        }
+        return member != null
+                        && PayoutRules.isKnownOnlyFromReceipt(member)
+                        && !member.getEvidence().getReplaces().isEmpty()
+                ? member
+                : null;
     }
 
     /** Gives the replayed {@code payout} and its replacements the pay run that a first submission would, where theirs is unknown. */
@@ -146,10 +160,14 @@ public final class PayoutAppender implements StateListener {
             adoption.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey());
         }
         StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
-        String key = run != null && run.hasCancelledBy() ? "" : payout.getReplacedBy();
-        while (!key.isEmpty() && inheritsPayRun(state.getPayoutView(key))) {
-            adoption.addIdempotencyKeys(key);
-            key = state.getPayoutView(key).getReplacedBy();
+        if (run != null && run.hasCancelledBy()) {
+            adoption.addAllIdempotencyKeys(ReplacementRules.listRebuiltReissueKeys(state, payout, payRunId));
+        } else {
+            String key = payout.getReplacedBy();
+            while (!key.isEmpty() && inheritsPayRun(state.getPayoutView(key))) {
+                adoption.addIdempotencyKeys(key);
+                key = state.getPayoutView(key).getReplacedBy();
+            }
         }
         if (adoption.getIdempotencyKeysCount() > 0) {
             commitLog.append(LogRecord.newBuilder().setPayRunAdoption(adoption));

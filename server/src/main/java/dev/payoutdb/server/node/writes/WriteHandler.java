@@ -52,7 +52,7 @@ public final class WriteHandler {
 
     private record OpenRequest(String router, Envelope request) {}
 
-    private record WriteId(long requestId, String key, List<LogPoint> token, String replaces) {}
+    private record WriteId(long requestId, String key, List<LogPoint> token, String replaces, String payRunId) {}
 
     private final ShardContext context;
     private final CommitLog commitLog;
@@ -184,7 +184,7 @@ public final class WriteHandler {
             staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }
-        WriteId writeId = new WriteId(requestId, key, write.getTokenList(), request.getReplaces());
+        WriteId writeId = new WriteId(requestId, key, write.getTokenList(), request.getReplaces(), write.getPayRunId());
         WriteResult refusal = !rejections.isEmpty() && rejections.containsKey(writeId)
                 ? rejections.get(writeId)
                 : findTokenRefusal(write.getTokenList());
