@@ -194,3 +194,5 @@ Models that had not written these changes reviewed them by reading.
 
 `ConnectionPoolTest` and `LoadGeneratorTest` each failed once at a load average over 100, and their output was not kept. I guessed CPU starvation, because the first holds requests that time out after 15 s.
 That guess failed: both pass on one core beside 5 and beside 12 busy loops. The cause is unknown, and the tests are unchanged.
+
+`InputRulesIT` failed once because its simulated bank ended at its start, with an empty log. Nothing was out of memory. Other fault scripts were running on that machine, so I suspect a signal to a reused process ID, but did not show it.

@@ -11,6 +11,8 @@ More than 64 recent entries with an ID and no key did the same.
 
 **Rejected.** A fingerprint that ignores the missing ID would hide a further entry, which may be a lost payout's only trace. An entry's offset is no identity either, because a late receipt can appear before it.
 
+**Open.** Another model found that the upgrade from 0.5.0 still shows it, because that release stored no count. Trusting the first count would hide old disks at that start, so the upgrade steps say to wait.
+
 **Cost.** Two integers in each progress record. If the bank rejects the cursor during that check, the counts are not comparable, and only the fingerprints apply.
 
 **Test.** `LogCoverageTest.startsNoRestoreForKeylessEntriesThatNoFingerprintIdentifies`. `startsARestoreForAFurtherEntryWithoutAKeyOrAnId` checks that a new entry still counts.

@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.topology.Setting;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +45,20 @@ class BackupContentIT extends AbstractCommandTest {
             damage.accept(damaged);
             Files.writeString(file, damaged.toString());
             CommandRun.run("backup", "verify", backup.toString()).expectExit(ExitCodes.INVALID_INPUT);
+        }
+
+        assertThat(intact.required("format_version").asInt()).isEqualTo(3);
+        for (int formatVersion : List.of(2, 4)) {
+            ObjectNode other =
+                    intact.deepCopy().put("format_version", formatVersion).without("manifest_sha256");
+            other.put(
+                    "manifest_sha256",
+                    Hashing.sha256()
+                            .hashString(other.toString(), StandardCharsets.UTF_8)
+                            .toString());
+            Files.writeString(file, other.toString());
+            CommandRun.run("backup", "verify", backup.toString())
+                    .expectExit(formatVersion == 2 ? 0 : ExitCodes.INVALID_INPUT);
         }
 
         ObjectNode firstVersion = intact.put("format_version", 1)

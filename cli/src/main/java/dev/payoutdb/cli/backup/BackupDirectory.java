@@ -178,7 +178,8 @@ record BackupDirectory(Path path) {
                 ((ObjectNode) tree)
                         .put("max_staleness_ms", 1_000L * BackupManifest.DEFAULT_MAX_STALENESS_SECONDS)
                         .putArray("revoked_token_sha256");
-            } else if (formatVersion != BackupManifest.FORMAT_VERSION) {
+            } else if (formatVersion < BackupManifest.FIRST_FORMAT_VERSION
+                    || formatVersion > BackupManifest.FORMAT_VERSION) {
                 throw createInvalid(
                         file,
                         "it has format_version=%s, and this release reads up to %d"

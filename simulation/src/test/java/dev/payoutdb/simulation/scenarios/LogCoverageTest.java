@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
@@ -14,11 +15,15 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A receipt counts although it appears before visible ones, or only another shard reads it. The bank fails a test at a key's
@@ -166,6 +171,37 @@ class LogCoverageTest extends ForcedScenario {
         awaitState(writePayout(), PayoutState.PAID);
     }
 
+    @Test
+    @ExpectedToFail(value = "Release 0.5.0 stored no count of such entries", withExceptions = AssertionError.class)
+    void startsNoRestoreForARecentKeylessEntryThatWasNotCounted() {
+        start(SEED, createConfig());
+        Predicate<Packet> hasCount =
+                packet -> packet.envelope().getReceiptPage().getKeylessCount() > 0;
+        addKeylessEntries(1, false);
+        for (long elapsedMs = 0; elapsedMs < 2 * OBSERVATION_MS; elapsedMs += 50) {
+            PacketFilter pages = network.holdPackets(hasCount);
+            cluster.runFor(50);
+            for (Packet packet : pages.removeAndTakePackets()) {
+                Envelope.Builder envelope = packet.envelope().toBuilder();
+                envelope.getReceiptPageBuilder()
+                        .clearKeylessCount()
+                        .getLogCursorBuilder()
+                        .clearProviderKeylessCount();
+                network.route(new Packet(packet.source(), packet.destination(), envelope.build()));
+            }
+        }
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        cluster.healAll();
+        cluster.runFor(2 * LAG_MS);
+
+        PromotionCause cause = getNewestLedger().getStart().getCause();
+        if (cause == PromotionCause.RESTORE) {
+            settleAndSignOff();
+        }
+        assertThat(cause).isNotEqualTo(PromotionCause.RESTORE);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 5 * LAG_MS})
     void startsARestoreForAFurtherEntryWithoutAKeyOrAnId(long delayMs) {
@@ -179,6 +215,10 @@ class LogCoverageTest extends ForcedScenario {
         cluster.runFor(2 * LAG_MS);
 
         assertThat(getNewestLedger().getStart().getCause()).isEqualTo(PromotionCause.RESTORE);
+        settleAndSignOff();
+    }
+
+    private void settleAndSignOff() {
         operator.confirmFence(0, getModel().getEpoch());
         cluster.runFor(3 * LAG_MS);
         operator.settleContradictions(0, getModel().getEpoch(), bank.getKeysMissingFromInvalidReceipts(), List.of());
